@@ -60,7 +60,7 @@ class PilotedChassis:
             return None
         is_kept = pose.halted or pose.is_at_a_door
         if not pilot.is_placed:
-            pilot.place(pose.cell, now)
+            pilot.place(pose.cell)
         if isinstance(wanted, tuple) or wanted is None:
             if wanted != self._wanted:
                 pilot.follow(wanted or ())

@@ -65,7 +65,7 @@ class _Robot:
             me=self.number, floor=setup.floor, equipment=setup.equipment, random=fleet.rng, recorder=recorder
         )
         self.pilot = Pilot(cast(Any, context), cast(Any, self))
-        self.pilot.place(fleet.bodies.cell(self.number, fleet.now), fleet.now)
+        self.pilot.place(fleet.bodies.cell(self.number, fleet.now))
         fleet.bodies.release(self.number, self.pilot.order, fleet.now)
 
     def heard(self, now: float) -> list[tuple[NodeId, float, bytes]]:

@@ -4,7 +4,8 @@
     base        the part of the way that has been released, and the orders that say so
     intents     what a vehicle's beacon says, and what the beacons of others mean for it
     passages    gets leave to omit a creep, from the plan or from a crossing's owner
-    pilot       decides when to release the next cell, and when to back up
+    standstills what to do when the vehicle is barred, or stands between two cells
+    pilot       decides when to release the next cell
 
 Safety rests on `limits` and `passages` alone. Beacons only spare vehicles from stopping each other.
 """

@@ -10,6 +10,7 @@ from operator import sub
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
 from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Order, Point, Progress
+from skerry.model.ports import Route
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
@@ -19,14 +20,16 @@ _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
 class Base:
     def __init__(self, limits: Limits, holder: Holder, turn_s: float) -> None:
-        self.limits, self.turn_s = limits, turn_s
+        self.limits, self.holder, self.turn_s = limits, holder, turn_s
+        self.route: Route = ()
         self.way: list[Cell] = []
         self.order = Order(holder.order_id)
+        self.steps = 0
+        """Of the way, that have been released."""
         self.last_point = 0
         """The number of the last that has been released."""
         self.is_over = False
         """The vehicle has carried out the whole order, so the next points begin a new one."""
-        self._holder = holder
         self._middles: list[int] = []  # for each released step, the number of its last point
         self._new_points: list[Point] = []
         self._end = 0j  # where the base ends
@@ -36,39 +39,48 @@ class Base:
         self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
 
     @property
-    def steps(self) -> int:
-        return len(self._middles)
+    def end_cell(self) -> Cell:
+        return self.way[self.steps]
 
     @property
-    def end_cell(self) -> Cell:
-        return self.way[len(self._middles)]
+    def next_step(self) -> tuple[Cell, Cell]:
+        return self.way[self.steps], self.way[self.steps + 1]
+
+    def onward_from(self, cell: Cell) -> list[Cell]:
+        """The way for a vehicle that is on this cell."""
+        for cells in (self.way, self.route):
+            if cell in cells:
+                return list(cells[cells.index(cell) :])
+        return [cell]
 
     def on_progress(self, progress: Progress) -> bool:
         """True if the vehicle has reached another cell's middle."""
-        middles, before = self._middles, len(self._middles)
+        middles, before = self._middles, self.steps
+        self.holder.on_progress(progress.order, progress.passed)
         if progress.order == self.order.id:
             while middles and middles[0] <= progress.passed:
                 del middles[0], self.way[0]
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
-        return len(middles) < before
+        self.steps = len(middles)
+        return self.steps < before
 
     def cancel(self) -> None:
-        self.order, self.last_point, self.is_over = Order(self._holder.new_order()), 0, False
+        self.order, self.last_point, self.is_over = Order(self.holder.new_order()), 0, False
         self._middles.clear()
-        self._may_be_met, self._creep_ends = True, 0
+        self._may_be_met, self.steps, self._creep_ends = True, 0, 0
 
     def begin(self, cell: Cell) -> None:
         """Call it before adding points. `cell` is the one that the vehicle reports."""
         if self.is_over:
             start = Point(self._end.real, self._end.imag, cell)
-            self.order, self.is_over = Order(self._holder.new_order(), (start,)), False
+            self.order, self.is_over = Order(self.holder.new_order(), (start,)), False
             self.last_point = self._creep_ends = 0
 
     def add_step(self, profile: Profile, *, is_crossed: bool) -> None:
         """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
-        origin, goal = self.end_cell, self.way[self.steps + 1]
+        origin, goal = self.next_step
         if self.has_to_turn and self.limits.backs_within_m == inf:
             self.add_turn()
         bend_rad = abs(self._turn_rad()) if is_crossed else 0.0
@@ -86,6 +98,7 @@ class Base:
                     self._creep_ends, self._creep_end = self.last_point, self._new_points[-1]
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
+        self.steps += 1
         self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
         self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
 
@@ -101,7 +114,10 @@ class Base:
         for part in range(parts):
             heading = self._heading + turn_rad / parts
             breadths = [breadth(heading - path) for path in paths]
-            if part and max(map(sub, breadths, least), default=0) * speeds.scanner.body_m / 2 > speeds.swing_m:
+            if (
+                part
+                and max(map(sub, breadths, least), default=0) * speeds.scanner.body_m / 2 > speeds.swing_m
+            ):
                 return
             self._heading, least = heading, list(map(min, least, breadths))
             self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=heading))
@@ -128,9 +144,9 @@ class Base:
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
         self._may_be_met = True
 
-    def send(self, goal: Cell | None) -> None:
-        """Makes `order` of the points that have been added. `goal` is where the route ends."""
-        order, goal = self.order, None if goal == self.end_cell else goal
+    def send(self) -> None:
+        """Makes `order` of the points that have been added."""
+        order, goal = self.order, self.way[-1] if len(self.way) > self.steps + 1 else None
         if self._new_points:
             first = self.last_point - len(self._new_points)
             self.order = Order(order.id, (order.points[-1], *self._new_points), first, goal)
@@ -179,9 +195,9 @@ class Base:
         stands on the middle."""
         middle = self.limits.middle(cell)
         off = complex(progress.x_m, progress.y_m) - middle
-        if abs(off) <= ON_A_POINT_M:
+        if abs(off) <= ON_A_POINT_M or not (around := self.limits.neighbours(cell)):
             return cell, cell
-        runs = {other: self.limits.middle(other) - middle for other in self.limits.neighbours(cell)}
+        runs = {other: self.limits.middle(other) - middle for other in around}
         other = min(runs, key=lambda one: abs(phase(runs[one] / off)) if runs[one] else inf)
         faces_it = (runs[other] * rect(1, -progress.heading_rad)).real > 0
         return (cell, other) if faces_it else (other, cell)

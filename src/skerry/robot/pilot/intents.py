@@ -5,6 +5,7 @@ Times in a beacon count from when it is said, so no clock has to agree. Any beac
 
 from collections.abc import Callable, Iterable, Sequence, Set
 from functools import cache
+from math import inf
 from struct import Struct
 from typing import NamedTuple
 
@@ -18,8 +19,10 @@ _TICKS_A_S = 100
 _MOST_TICKS = 0x7FFF
 _DRIVING_KEPT_S, _STANDING_KEPT_S = 1.6, 2.5
 _DUE_KEPT_S = 0.8
-_NO_TURN = 2
+_NO_TURN = 2  # a follower stays so many cells behind one on which its leader has yet to turn
 
+Heard = tuple[NodeId, float, bytes]
+"""A beacon: its sender, when it was said, and the vehicle's part."""
 Turns = Callable[[Cell, Cell, Cell], bool]
 """Whether a vehicle has to stop and turn on the second of three cells."""
 
@@ -67,14 +70,14 @@ def unpacked(part: bytes, said_at: float) -> Intent | None:
 class Neighbours:
     """The latest beacons. One is unpacked only if its bytes have the cell that is asked about."""
 
-    def __init__(self, me: NodeId) -> None:
-        self.heard: Sequence[tuple[NodeId, float, bytes]] = ()
-        """Each with its sender, and the time when it was said."""
-        self._me = me
+    def __init__(self, me: NodeId, heard: Callable[[float], Sequence[Heard]]) -> None:
+        self._me, self._listen = me, heard
+        self._latest: Sequence[Heard] = ()
+        self._latest_at = -inf
 
     def standing_on(self, cells: Iterable[Cell], now: float) -> list[Cell]:
         """Those of the cells on which a vehicle stands or is stopping."""
-        standing = [one for one in self.heard if one[2] and not _BASE_MASK < one[2][0] < _STANDS]
+        standing = [one for one in self._heard(now) if one[2] and not _BASE_MASK < one[2][0] < _STANDS]
         parts = b"".join([one[2] for one in standing])
         return [
             cell
@@ -86,13 +89,13 @@ class Neighbours:
     def hold(self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool) -> bool:
         """Whether another's base keeps a vehicle from entering the cell from `origin`. It may follow one that
         has been told to leave, unless that is about to turn nearby, and swing its corners into its field."""
-        for _, _, intent in self._naming(cell, self.heard, now):
+        for _, _, intent in self._naming(cell, self._heard(now), now):
             if cell not in (base := intent.base):
                 continue
             at = base.index(cell)
             leaves = at < len(base) - 1 and intent.stands_since is None
             is_ahead = leaves and (base[at - 1] == origin if at else base[1] != origin)
-            if is_ahead and _NO_TURN:
+            if is_ahead:
                 cells = (*base, *intent.next_cells)[max(at - 1, 0) : at + _NO_TURN + 1]
                 is_ahead = not any(map(turns, cells, cells[1:], cells[2:]))
             is_behind = stands and at > 1 and base[at - 1] == origin
@@ -105,7 +108,7 @@ class Neighbours:
         One that is on its `own` cells already doesn't count, since to wait for it could be to wait for ever.
         One that drives on along its `way` doesn't count either."""
         for cell in cells:
-            for _, _, intent in self._naming(cell, self.heard, now):
+            for _, _, intent in self._naming(cell, self._heard(now), now):
                 drives_on = cell in way and cell not in intent.stops_on
                 if cell in intent.base and own.isdisjoint(intent.base) and not drives_on:
                     return True
@@ -113,7 +116,7 @@ class Neighbours:
 
     def come_sooner(self, cell: Cell, origin: Cell, due: float, now: float) -> bool:
         """Whether the cell is due earlier to one that comes by another way."""
-        for sender, said_at, intent in self._naming(cell, self.heard, now):
+        for sender, said_at, intent in self._naming(cell, self._heard(now), now):
             if cell in intent.next_cells and now < said_at + _DUE_KEPT_S:
                 at = intent.next_cells.index(cell)
                 its_origin = intent.next_cells[at - 1] if at else intent.base[-1]
@@ -121,9 +124,12 @@ class Neighbours:
                     return True
         return False
 
-    def _naming(
-        self, cell: Cell, heard: Sequence[tuple[NodeId, float, bytes]], now: float
-    ) -> list[tuple[NodeId, float, Intent]]:
+    def _heard(self, now: float) -> Sequence[Heard]:
+        if now != self._latest_at:
+            self._latest, self._latest_at = self._listen(now), now
+        return self._latest
+
+    def _naming(self, cell: Cell, heard: Sequence[Heard], now: float) -> list[tuple[NodeId, float, Intent]]:
         needle, found = cell.to_bytes(4, "little"), []
         for sender, said_at, part in heard:
             if needle in part and (intent := unpacked(part, said_at)):

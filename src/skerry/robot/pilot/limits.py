@@ -208,7 +208,9 @@ class Limits:
                 if abs(place.imag) > seen_m and max(-place.real, place.real - length_m) < 1.5 * self._body_m:
                     lines.append((abs(place.imag), phase(run)))
         needed_m = self._body_m + scanner.sweep_m + self._error_m
-        return tuple((far_m - needed_m, heading) for far_m, heading in lines if far_m < needed_m + ON_A_POINT_M)
+        return tuple(
+            (far_m - needed_m, heading) for far_m, heading in lines if far_m < needed_m + ON_A_POINT_M
+        )
 
     def _rolls_on(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell, float]]:
         """The steps within sight that a vehicle can take next without a stop, and how far each begins."""

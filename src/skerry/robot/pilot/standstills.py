@@ -1,0 +1,146 @@
+"""What a pilot does when its vehicle stands where it wasn't told to: barred, or after a cancel or a restart.
+
+A vehicle can change its route only on a cell's middle. So one that is barred between two cells backs up,
+which also takes its nose out of a lane that it was crossing. Its waits are drawn at random, so that two
+vehicles don't mirror each other for ever.
+"""
+
+from math import inf
+
+from skerry.floors.floor import Cell
+from skerry.model.orders import Progress
+from skerry.model.ports import NodeContext
+from skerry.robot.pilot.alarm import Alarm
+from skerry.robot.pilot.base import Base
+from skerry.robot.pilot.passages import Passages
+
+_RETRY_S = 1.0  # for an order that the vehicle has lost
+_BARRED_S = 0.8  # on a middle, until the navigator is told
+_BACKS_AFTER_S, _GIVES_WAY_AFTER_S = 2.5, 0.6  # barred between two cells
+_BACKS_FOR_S = 6.0  # barred in reverse, until it tries forwards again
+_YIELDS_S = 2.0  # after it has backed up
+_PATIENCE = 0.8, 1.3  # a factor of those four
+_MAKES_ROOM_AFTER_S = 2.0, 10.0
+_REMEMBERED_S = 5.0  # a cell before which it was barred
+
+
+class Standstills:
+    def __init__(self, context: NodeContext, base: Base, passages: Passages, alarm: Alarm) -> None:
+        self.is_held_up = False
+        """It has been barred on a middle for a while, with one step released."""
+        self.backs = False
+        """It is backing up, or will once the vehicle has cancelled its order."""
+        self.barred_before: dict[Cell, float] = {}
+        """Each cell with when that was last so. It is emptied once the vehicle gets to another cell."""
+        self.barred_since = inf
+        self.moved_at = self.made_room_at = -inf
+        self._context, self._base, self._passages, self._alarm = context, base, passages, alarm
+        self._cancelled_at = self._yields_until = -inf
+        self._restarts_at = -inf  # after a protective stop
+        self._makes_room_at = inf
+        self._patience = 1.0
+
+    def on_progress(self, before: Progress | None, progress: Progress) -> None:
+        now = self._alarm.now
+        if before is None:  # its first order is a cancel
+            self._cancelled_at = now
+        if before is None or before.speed_m_s or progress.speed_m_s:
+            self.moved_at, self.is_held_up, self._makes_room_at = now, False, inf
+        if before and before.field_violated and not progress.field_violated:
+            self._restarts_at = now + self._base.limits.speeds.scanner.restart_s
+        if not progress.is_barred or progress.order != self._base.order.id:
+            self.barred_since, self.is_held_up = inf, False
+        elif self.barred_since == inf or self.moved_at == now:
+            self.barred_since, self._patience = now, self._context.random.uniform(*_PATIENCE)
+
+    def step(self, cell: Cell, progress: Progress, *, is_done: bool, is_kept: bool) -> None:
+        alarm = self._alarm
+        if self._base.is_over:
+            self._find_the_way(cell, progress)
+        elif is_done:
+            if alarm.is_past(self._cancelled_at + _RETRY_S):
+                self.cancel()
+        elif is_kept:
+            self.barred_since = max(self.barred_since, alarm.now)
+        elif alarm.now >= self.barred_since:
+            self._on_barred(cell, progress)
+        if self.barred_before and not (self.backs or self.is_held_up):
+            seen = self.barred_before.items()
+            self.barred_before = {one: at for one, at in seen if not alarm.is_past(at + _REMEMBERED_S)}
+
+    def cancel(self) -> None:
+        self._base.cancel()
+        self._cancelled_at, self.barred_since, self._makes_room_at = self._alarm.now, inf, inf
+        self.is_held_up = self.backs = False
+
+    def yields(self, cell: Cell) -> bool:
+        """Whether it has just backed away from this cell, and lets the other go first."""
+        return cell in self.barred_before and not self._alarm.is_past(self._yields_until)
+
+    def make_room(self, cell: Cell, progress: Progress, *, is_in_the_way: bool) -> None:
+        """On tracks, a vehicle that waits on a middle may itself bar the one that it waits for."""
+        base, now = self._base, self._alarm.now
+        if not is_in_the_way:
+            self._makes_room_at = inf
+        elif self._makes_room_at == inf:
+            self._makes_room_at = now + self._context.random.uniform(*_MAKES_ROOM_AFTER_S)
+        elif (
+            self._alarm.is_past(self._makes_room_at)
+            and (behind := base.cell_behind(cell, progress)) is not None
+        ):
+            self._back_away_from(cell)
+            base.way, self.made_room_at = [behind, *base.way], now
+
+    def _find_the_way(self, cell: Cell, progress: Progress) -> None:
+        """For a vehicle that has no order left. It may be anywhere."""
+        base = self._base
+        behind, ahead = base.ends_of_its_step(cell, progress)
+        if behind == ahead and self.backs and base.way[1:2] == [cell]:  # it is to make room
+            behind = base.way[0]
+        if behind == ahead:
+            if self.backs:
+                self.backs, self._yields_until = False, self._alarm.now + _YIELDS_S * self._patience
+            if base.way[0] != cell:
+                base.way = base.onward_from(cell)
+            return
+        base.begin(cell)
+        is_sent_back = behind in base.route and ahead not in base.route and behind not in self.barred_before
+        self.backs = (self.backs or is_sent_back) and base.can_back_up(behind, progress)
+        if self.backs:
+            base.way = base.onward_from(behind)
+            base.add_reverse()
+        else:
+            base.way = [behind, *base.onward_from(ahead)]
+            self._passages.release()
+
+    def _on_barred(self, cell: Cell, progress: Progress) -> None:
+        base, alarm = self._base, self._alarm
+        since = self.barred_since if progress.field_violated else max(self.barred_since, self._restarts_at)
+        behind, ahead = base.ends_of_its_step(cell, progress)
+        if behind == ahead:
+            if alarm.is_past(since + _BARRED_S):
+                self._on_held_up(cell)
+        elif self.backs:
+            if alarm.is_past(since + _BACKS_FOR_S * self._patience):
+                self.cancel()
+                self.barred_before[behind] = alarm.now
+        elif base.can_back_up(behind, progress):
+            after_s = _GIVES_WAY_AFTER_S if base.limits.gives_way(behind, ahead) else _BACKS_AFTER_S
+            if alarm.is_past(since + after_s * self._patience):
+                self._back_away_from(ahead)
+
+    def _on_held_up(self, cell: Cell) -> None:
+        """It keeps one step released, so that it goes on as soon as the way is clear."""
+        base = self._base
+        if not self.backs:
+            self.barred_before |= dict.fromkeys(base.onward_from(cell)[1:2], self._alarm.now)
+        if base.steps > 1 or base.way[0] != cell or self.backs or base.holder.delays_a_call:
+            self.cancel()
+        elif not self.is_held_up:
+            self.is_held_up = True
+            self._context.recorder.count("robot_barred")
+
+    def _back_away_from(self, cell: Cell) -> None:
+        self.cancel()
+        self.backs, self.barred_before = True, {cell: self._alarm.now}
+        self._context.recorder.count("robot_backed_up")
