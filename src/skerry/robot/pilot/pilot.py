@@ -19,7 +19,7 @@ from skerry.robot.pilot.limits import Limits, limits_of
 from skerry.robot.pilot.passages import Passages
 from skerry.robot.pilot.standstills import Standstills
 
-_WAITING_S, _DRIVING_S, _RESTING_S = 0.25, 0.75, 1.0  # at most, between two steps
+_WAITING_S, _DRIVING_S, _RESTING_S = 0.25, 0.5, 1.0  # at most, between two steps
 _SAME_S = 0.2  # for so long it neither looks nor speaks again, unless its base has changed
 _EARLY_S = 0.15  # a step that comes so early for a release makes it, and spares another step
 _ASKS_S = 0.9  # before a release is due, it asks for the grant
