@@ -5,7 +5,6 @@ anything from perfect to none, and berths may be blocked for a while. On half of
 """
 
 import dataclasses
-from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -24,12 +23,6 @@ SCANNER_SEEDS = range(37_000_000, 38_000_000)
 
 _FASTEST_M_S, _SLOWER = 3.0, 2 / 3  # the plain cases' vehicles are faster than real ones
 _DRAIN_S = 1800.0  # a vehicle whose plan is not confirmed takes five minutes for 50 m
-
-
-def with_scanner_cases(seeds: Sequence[int], plain: range) -> list[int]:
-    """These seeds, and one with scanners for every fourth plain one."""
-    numbers = (seed // 4 for seed in plain if seed % 4 == 1 and 0 <= seed // 4 < len(SCANNER_SEEDS))
-    return [*seeds, *(SCANNER_SEEDS[number] for number in numbers)]
 
 
 def is_replanned_with_scanners(seed: int, case: Case) -> bool:
