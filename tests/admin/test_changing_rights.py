@@ -15,7 +15,7 @@ from skerry.model.node_names import Kind, id_of
 from skerry.site_plan import MemberStatus, NodeKeyring, describe, successor, transfer
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.signed_plan import Layout
-from skerry.site_plan.succession import draft_of, with_new_radio_key
+from skerry.site_plan.succession import draft_of, needs_restart, with_new_radio_key
 from skerry_testbed.world.scenario_site import ScenarioSite
 from tests.admin.test_capabilities import run
 from tests.runtime.bench import MAP
@@ -65,6 +65,18 @@ def test_a_plan_crawls_if_it_changes_an_owner_the_floor_or_the_vehicles_and_only
         with_new_radio_key(FIRST.plan, [1]),
     )
     assert not any(successor(draft, [FIRST.plan]).crawls for draft in harmless) and not FIRST.plan.crawls
+
+
+def test_a_new_top_speed_is_refused_on_a_running_site():
+    equipment = DRAFT.settings.equipment
+    slower = with_settings(equipment=replace(equipment, scanner=replace(equipment.scanner, top_m_s=0.5)))
+    assert [one.risk for one in reviewed(slower, None, FIRST, FIRST).objections] == ["top-speed"]
+
+
+def test_a_robot_restarts_for_a_rival_plan_which_may_have_the_old_rights():
+    rival = successor(with_settings(handling_s=9.0), [FIRST.plan], least_version=5)
+    assert not rival.crawls and needs_restart(0, CRAWLING.plan, rival)
+    assert not needs_restart(0, FIRST.plan, rival) and not needs_restart(0, FIRST.plan, CRAWLING.plan)
 
 
 def test_a_plan_that_crawls_gives_no_rights():

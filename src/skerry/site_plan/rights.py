@@ -5,12 +5,13 @@ no rights at all, and every vehicle keeps to a speed that is safe against any ot
 answered that plan's roll call may a later plan end the crawl (journal/2240-grants-at-crossings.md).
 """
 
-import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from skerry.floors.floor import Floor
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import Crossings, derive_crossings
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId, is_mirror
 from skerry.site_plan.signed_plan import OWNERS_REACH_M, SitePlan
 
 _KEEPERS = 5  # three must store a roll, so it outlives two lost disks, as a ledger does
@@ -34,20 +35,15 @@ def keepers_of(plan: SitePlan) -> tuple[NodeId, ...]:
 
 
 def changes_rights(old: SitePlan, new: SitePlan) -> bool:
-    """Whether a robot on the new plan could have a right that is a rival of one on the old plan."""
+    """Whether a robot on the new plan could have a right that is a rival of one on the old plan. It
+    compares what the rights follow from, and so errs on the safe side."""
     if not (old.settings.has_scanners and new.settings.has_scanners):
         return False  # one of them gives no rights, and promises nothing about contacts
 
     def sources(plan: SitePlan) -> tuple[object, ...]:
-        equipment = plan.settings.equipment
-        return equipment.scanner, equipment.accel_m_s2, keepers_of(plan)
+        members = plan.existing(Kind.INDUCT, Kind.EJECT).items()
+        stations = {node: (one.cell, plan.has_a_radio(node)) for node, one in members if not is_mirror(node)}
+        equipment = replace(plan.settings.equipment, battery=None, belt=UNSET, real=UNSET)
+        return plan.layout, stations, equipment, plan.settings.radio.reach_m, keepers_of(plan)
 
-    if sources(old) != sources(new):
-        return True
-    rights = []
-    for plan in old, new:
-        crossings = crossings_of(plan, floor := plan.floor())
-        rights.append((layout_of(floor, plan.settings.equipment).lanes, crossings))
-    (old_lanes, was), (new_lanes, now) = rights
-    is_same = np.array_equal(old_lanes, new_lanes) and np.array_equal(was.main_axes, now.main_axes)
-    return not is_same or was.owners != now.owners
+    return sources(old) != sources(new)
