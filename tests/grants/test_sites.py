@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from skerry.grants.messages import Call
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
@@ -24,6 +25,28 @@ def test_vehicles_are_granted_under_every_strategy(strategy, eject_radios):
     site = SiteOfCrossings(strategy=strategy, radio=f"eject_radios = {str(eject_radios).lower()}")
     assert site.grants_again(15)
     assert any(owner >= Kind.EJECT for owner in site.terms.cells_of) == eject_radios
+
+
+def test_an_owner_whose_radio_is_mute_grants_through_the_second_nearest_station():
+    site = SiteOfCrossings()
+    owners, mute = site.terms.crossings.owners, site.setup.inducts
+    site.suffer("mute", mute)
+    assert site.run(40, lambda: sum(owners[ask.cell] in mute for ask in site.ordered) >= 5)
+
+
+def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
+    site = SiteOfCrossings()
+    assert site.run(20, site.all_grant)
+    site.suffer("crash", range(4))
+
+    def held_up():
+        pilots = {robot: site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)}
+        return [pilot._holder for pilot in pilots.values() if pilot._is_held_up and pilot._holder._passages]
+
+    assert site.run(60, held_up)
+    holder = held_up()[0]
+    holder.on_call(Call(site.terms.plan, CALLER, 1))
+    assert holder.delays_a_call and site.run(2.5, lambda: not holder.delays_a_call)
 
 
 def test_an_eject_stations_radio_joins_no_groups():
