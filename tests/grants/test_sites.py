@@ -5,13 +5,16 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from skerry.auction import STRATEGY
 from skerry.grants.messages import Call
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
-from skerry_testbed.history import events
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
 from tests.grants.site_of_crossings import SiteOfCrossings
+from tests.world.floors import fleet_setup_of
 
 CALLER = int(Kind.INDUCT)
 full = pytest.mark.full
@@ -38,24 +41,28 @@ def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
     site = SiteOfCrossings()
     assert site.run(20, site.all_grant)
     site.suffer("crash", range(4))
+    pilots = [site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)]
 
     def held_up():
-        pilots = {robot: site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)}
-        return [pilot._holder for pilot in pilots.values() if pilot._is_held_up and pilot._holder._passages]
+        return [pilot for pilot in pilots if pilot._is_held_up and pilot._holder._passages]
 
     assert site.run(60, held_up)
-    holder = held_up()[0]
-    holder.on_call(Call(site.terms.plan, CALLER, 1))
-    assert holder.delays_a_call and site.run(2.5, lambda: not holder.delays_a_call)
+    pilot = held_up()[0]
+    pilot.follow = lambda route: None  # its navigator knows no other way
+    pilot._holder.on_call(Call(site.terms.plan, CALLER, 1))
+    assert pilot._holder.delays_a_call and site.run(2.5, lambda: not pilot._holder.delays_a_call)
 
 
 def test_an_eject_stations_radio_joins_no_groups():
-    def groups(radio):
-        site = SiteOfCrossings(radio=f"range_m = 7, fade_share = 0, {radio}")
-        first = site.simulation.writer.history().of(events.Groups)[-1]
-        return [array.tolist() for array in first.arrays()]
-
-    assert groups("eject_radios = true") == groups("eject_radios = false")
+    rows = ["." * 29, "..E...........S...........E..", *["." * 29] * 3]
+    toml = "fleet.robots = 1\nradio = { fade_share = 0, eject_radios = true }\n[traffic]\n[scanner]"
+    setup = fleet_setup_of(rows, toml)
+    setup.start_cells = [0]
+    simulation = Simulation(setup, STRATEGY, MemoryWriter)
+    simulation.start()
+    assert len(set(simulation._links.at(0.0).groups().tolist())) == 1, "it hears both induct stations"
+    nodes, groups = simulation.writer.history().of(events.Groups)[0].arrays()
+    assert nodes.tolist() == list(setup.grouped) and groups[0] == groups[1] != groups[2]
 
 
 def test_a_new_site_grants_although_robots_are_mute_or_off_from_the_start():
