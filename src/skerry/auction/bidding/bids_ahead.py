@@ -14,7 +14,7 @@ together may leave in any order (`pickup_order`), so there a robot that overtake
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.bidding.config import HELD_UP_S, BiddingConfig
 from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -65,6 +65,7 @@ class BidsAhead:
         self._publisher = publisher
         self._config = config
         self._open: dict[NodeId, Bid] = {}
+        self._to_pass_on: list[Claim] = []
 
     def collect(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Works out each robot's next bid, for the calls of `best` and `tie` in this step."""
@@ -129,12 +130,17 @@ class BidsAhead:
         return sorted((c for c in self._parcels() if c.robot == robot), key=lambda c: c.bid_key)[-1:]
 
     def pass_on(self, claims: Sequence[Claim], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
-        """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal."""
+        """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal and a
+        direct bid. A claim that is still held down waits for a later call."""
+        claims, self._to_pass_on = list(dict.fromkeys((*self._to_pass_on, *claims))), []
         if claims:
             self.collect(inbound, logical_now_s)
         for claim in claims:
-            is_free = claim == self._table.parcel(claim.key) and not self._is_held_down(claim, logical_now_s)
-            if is_free and claim.round < LAST_COUNT:
+            if claim != self._table.parcel(claim.key) or claim.round == LAST_COUNT:
+                continue
+            if self._is_held_down(claim, logical_now_s):
+                self._to_pass_on.append(claim)
+            else:
                 self.tie(claim, logical_now_s)
 
     def has_stopped(self, robot: NodeId, logical_now_s: float) -> bool:
@@ -165,7 +171,7 @@ class BidsAhead:
         if expiry * INTERVAL_S < logical_now_s + _LEAST_LEASE_S or _is_late(intent, logical_now_s):
             return None
         remaining_s = intent.remaining_s(logical_now_s)
-        cost_s = max(0.0, remaining_s)
+        cost_s = max(HELD_UP_S if context.equipment.is_solid and not halted else 0.0, remaining_s)
         for parcel in earlier:
             at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
             cost_s = at_dock.after(parcel).cost_s(context.me)
