@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from traffic import Fleet, Robot
 from trials import seeds_of
 
-from skerry.robot.traffic.manoeuvres import LEAST_STAY_S
+from skerry.robot.traffic.rests import LEAST_STAY_S
 from skerry.robot.traffic.trail import Trail
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
@@ -35,9 +35,9 @@ class WatchedRobot(Robot):
         super().step(now)
         self.longest_stand_s = max(self.longest_stand_s, now - self._trail.since)
         self._trail.extend(self.fleet.holds.cell(self.number, now), now)
-        self._settled_at = min(self._settled_at, now) if self._navigator.is_settled else inf
         if now >= self._settled_at + LEAST_STAY_S or self.lift_ends_s < inf:
             self._trail.since = now
+        self._settled_at = min(self._settled_at, now) if self._navigator.is_settled else inf
 
 
 def measure(number: int) -> tuple[float, int, int] | None:

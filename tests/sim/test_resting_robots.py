@@ -27,10 +27,10 @@ def test_a_drained_robot_comes_to_rest_and_works_again_once_it_is_put_back(toml)
     cells = cells_visited(site, 100)
     assert site.ask(HOME, "drain_robot", 1, False).code is StatusCode.OK
     assert len(cells | cells_visited(site, 100)) == 1 and site.physics.docking(0) is Docking.NONE
-    site.crash(1)
+    assert site.ask(HOME, "drain_robot", 1, True).code is StatusCode.OK  # a crash could block the only berth
     assert site.ask(HOME, "drain_robot", 0, False).code is StatusCode.OK
     site.save("p")
-    assert site.run(60, site.physics.carriers)
+    assert site.run(60, lambda: site.physics.carriers() == [0])
 
 
 def test_a_drained_robot_that_hears_no_station_goes_on_asking_at_a_dock():

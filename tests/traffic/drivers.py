@@ -35,6 +35,10 @@ class Robot:
         self._context.floor, self._reported = floor, None
         self._navigator.on_plan()
 
+    def set_clock(self, ahead_s):
+        clock = self._navigator.clock
+        clock.catch_up(clock.at(self._fleet.now) + ahead_s, self._fleet.now)
+
     def follow(self, route):
         self._fleet.physics.follow(self.number, route, self._fleet.now)
         self._reported = None

@@ -52,9 +52,9 @@ class WatchedFleet(Fleet):
     ],
 )
 def test_a_crowd_holds_no_robot_for_a_minute(seeds):
-    for seed in seeds:
+    for run, seed in product(range(3), seeds):
         case = draw_any_case(seed)
-        fleet = WatchedFleet(case, range(case.scenario.fleet.robots))
+        fleet = WatchedFleet(case, range(case.scenario.fleet.robots), seed=run)
         fleet.shuttle(400, [*fleet.floor.inducts, *fleet.floor.ejects])
         expect(fleet.longest_stand_s < STAND_S, (seed, fleet.longest_stand_s))
 

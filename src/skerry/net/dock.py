@@ -50,6 +50,7 @@ class Ready(_Message, frozen=True, tag=1):
     halted: bool
     status: bytes = b""  # the robot's status report, for display only
     service_version: int = 0  # of the `ServiceState` that it follows
+    clock_s: float = 0.0  # the logical time by which traffic's lights run; docks pass on the later one
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -59,6 +60,7 @@ class Welcome(_Message, frozen=True, tag=2):
     drained: bool
     overrules: int = 0  # a version that the robot has named, and that a quorum of the stations doesn't have
     make_way: bool = False  # a robot may be in the line with `AskOutcome`, or for an interrupted loading
+    clock_s: float = 0.0  # as in `Ready`
 
 
 class Leaving(_Message, frozen=True, tag=3):

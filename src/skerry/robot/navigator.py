@@ -11,6 +11,7 @@ from typing import NamedTuple, Protocol
 
 from skerry.floors.floor import Cell
 from skerry.model.ports import NodeContext, Vehicle, VehicleState
+from skerry.net.radio.logical_clock import LogicalClock
 from skerry.robot.berth_yielding import BerthYielding, Turns
 from skerry.robot.traffic import TrafficNavigator
 
@@ -28,6 +29,8 @@ class Navigator(Protocol):
     """When `steer` is to be called again, if no vehicle report comes first."""
     held_up_until: float
     """Until then, the robot's reports say that another has stood in its way."""
+    clock: LogicalClock
+    """Lights run by it. The robot's node keeps it in step with the others'."""
 
     def on_plan(self) -> None: ...
 
@@ -62,6 +65,7 @@ class DirectNavigator:
         self.way_out: Cell | None = None
         self.crowded: Collection[Cell] = ()
         self.due, self.held_up_until = inf, -inf
+        self.clock = LogicalClock()
 
     def on_plan(self) -> None:
         if self._floor is not self._context.floor:

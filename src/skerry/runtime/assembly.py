@@ -198,6 +198,7 @@ class Assembly:
         if beacons is None:
             return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
         node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
+        node.run_lights_by(beacons.clock)
         node.beacons, beacons.on_answer = beacons, vehicle.wake
         return node, vehicle
 

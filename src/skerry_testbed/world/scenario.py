@@ -249,7 +249,9 @@ class Scenario(_Table, frozen=True):
             berths=stations.berths,
             swap_s=stations.swap_s,
             battery=battery,
-            traffic=TrafficSettings(line=self.traffic.line) if self.traffic else UNSET,
+            traffic=TrafficSettings(line=self.traffic.line, slowest_m_s=self.fleet.speed_m_s[0])
+            if self.traffic
+            else UNSET,
             belt="fifo" if stations.belt == "fifo" else UNSET,
             scanner=ScannerSettings(**asdict(sheet), top_m_s=top_m_s) if sheet else UNSET,
         )

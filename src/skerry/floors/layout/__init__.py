@@ -14,6 +14,7 @@ nearby, and robots that still have the earlier plan agree with the others everyw
     queues     finds places to wait on the road, for blocks and chutes
     parking    finds places to stand
     costs      prices each move for a router
+    one_way    says which moves are allowed at all
 
 `guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
 `crossings` says where a vehicle that has only a scanner must creep.
@@ -28,9 +29,10 @@ from numpy.typing import NDArray
 from skerry.floors.floor import Floor
 from skerry.floors.layout.bays import Siding, take_sidings
 from skerry.floors.layout.blocks import find_blocks
-from skerry.floors.layout.costs import price_moves
+from skerry.floors.layout.costs import price_moves, short_cuts, usual_steps
 from skerry.floors.layout.lanes import Lanes
 from skerry.floors.layout.loops import take_loops
+from skerry.floors.layout.one_way import lawful_steps
 from skerry.floors.layout.overlaps import drop_overlaps
 from skerry.floors.layout.parking import find_parking
 from skerry.floors.layout.queues import Queues
@@ -79,7 +81,7 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
     Raises `BadInput`, with the place named, if solid robots could block this floor for good.
     """
     road = Road(floor)
-    drop_overlaps(road)
+    shunned = drop_overlaps(road)
     sidings = take_sidings(road, berths, line) if road.is_grid else {}
     lanes = Lanes(road)
     if not road.is_grid:
@@ -99,10 +101,15 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
     parking = find_parking(road, busy)
     roles[parking] = Role.PARKING
     leads = np.stack(list(map(mask, lanes.lead)))
+    usual = usual_steps(road, leads, roles)
+    resting = np.isin(roles, (Role.PARKING, Role.CHARGER))
+    lawful = lawful_steps(road, usual, resting, road.spot(floor.inducts[0]))
     return TrafficLayout(
         roles=road.unrimmed(roles),
         lanes=road.unrimmed(leads),
-        costs=road.unrimmed(price_moves(road, leads, roles)),
+        costs=road.unrimmed(price_moves(road, usual, roles, shunned)),
+        lawful=road.unrimmed(lawful),
+        short_cuts=road.unrimmed(short_cuts(road, roles)),
         bays=bays,
         station_at={berth: station for station, bay in bays.items() for berth in bay.berths},
         blocks=tuple(blocks),

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from skerry.floors.floor import Cell, Field, Floor
 from skerry.floors.ground import UNREACHABLE
 from skerry.floors.layout import layout_of
-from skerry.floors.layout.costs import AGAINST_A_LANE
+from skerry.floors.layout.costs import AGAINST_A_LANE, ON_ANOTHER_TRACK
 from skerry.model.equipment import Equipment
 
 _COVERED_STEPS = 20
@@ -50,7 +50,7 @@ def _steps_to(floor: Floor, equipment: Equipment, goal: Cell) -> NDArray[np.floa
 
 def _usual_moves(floor: Floor, equipment: Equipment) -> NDArray[np.bool_]:
     layout = layout_of(floor, equipment)
-    return layout.lanes | (layout.costs < AGAINST_A_LANE)
+    return layout.lawful & (layout.costs < np.where(layout.lanes, ON_ANOTHER_TRACK, AGAINST_A_LANE))
 
 
 def _uncovered(steps: NDArray[np.float32], equipment: Equipment) -> NDArray[np.float32]:

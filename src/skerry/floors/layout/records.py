@@ -90,6 +90,10 @@ class TrafficLayout(Struct, frozen=True, eq=False):
     parking cell to every other."""
     costs: NDArray[np.uint16]
     """By move and cell: what a route pays. It is at least `STEP_COST` a cell, without any turn."""
+    lawful: NDArray[np.bool_]
+    """By move and cell: whether a robot may take that step while no dead robot bars its way."""
+    short_cuts: NDArray[np.bool_]
+    """By move and cell: the steps straight into a berth and out of it, where two robots can pass."""
     bays: Mapping[NodeId, Bay]
     station_at: Mapping[Cell, NodeId]
     """By berth."""

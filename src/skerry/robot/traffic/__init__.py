@@ -1,18 +1,17 @@
-"""How a solid robot shares the floor, by the layout and by sight alone. docs/traffic.md has the rules.
+"""How a solid robot shares the floor, by the layout, the clock and sight. docs/traffic.md has the rules.
 
 navigator    keeps a stack of manoeuvres, and tells the robot where it is
-manoeuvres   what they have in common; driving off, leaving a jam, and resting
-errands      what a job asks for: a charger, or any place in a block
+manoeuvres   what they have in common; driving off, and leaving a jam
+rests        parking, or driving round where there is no parking
+errands      what a job asks for: a charger, or any other place that takes one robot
 visit        lines and berths
-gate         the queue before a passage that is one cell wide
-blocks       who backs out of such a passage
-depths       how far each cramped cell is from open floor
-jams         when a robot gives up its place in a crowd
+passages     the passages that are used both ways, and the timetables of their lights
+lights       when a robot stops for a light, waits in its line, or comes back later
+meetings     who turns round when two meet in such a passage
 driver       follows one route, notices when it is blocked, and finds a way round
 obstacles    which robots in its way it takes to stay there
 trail        since when a robot has got nowhere
 road_map     what all robots of a process derive from one floor
-tolls        what keeps routes in single file before a passage, and leads them out of a jam
 router       the search for the cheapest route
 """
 

@@ -2,9 +2,9 @@
 
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
 dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 5t
-seconds, which fade once that cell is out of sight. It plans again and again while it is blocked. So it
-first waits, then changes lanes, and in the end backs out against a lane. Once `obstacles` says that the
-other stays, any way round it is better, whatever that costs.
+seconds, which fade once that cell is out of sight. It plans again and again while it is blocked, so it first
+waits and then changes lanes. It drives against a lane only as the last resort: if `obstacles` says that the
+other stays, or if it has tried for half a minute to get out of a jam.
 Random waits keep two robots from mirroring each other for ever.
 """
 
@@ -20,6 +20,7 @@ from skerry.floors.ground import ANY_HEADING
 from skerry.floors.layout import BARRED, STEP_COST, Role
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.obstacles import Obstacles
+from skerry.robot.traffic.passages import Entry
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.trail import Trail
 
@@ -28,7 +29,10 @@ _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is bloc
 _STANDING_S, _STANDING_FACTOR = 3.0, 5
 _REMEMBERED_S = 30.0
 _PARKED_REMEMBERED_S = 200.0
-_WRONG_WAY_S = 60.0  # the cost of a robot that it has met while driving against a lane
+_IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
+_JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
+_JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
+_SHUT_IN_S = 30.0  # of getting nowhere, after which a robot that leaves a jam may drive against a lane
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
@@ -51,8 +55,6 @@ class Driver:
         self.blocker: Cell | None = None
         """The next cell of the route, while the vehicle stands and another has that cell."""
         self.moved_at = self.blocked_at = -inf
-        self.saw_life_at = -inf
-        """When a robot last came or left beside it as it stood."""
         self.trail = Trail(road_map.floor.apart_m, state.cell, now)
         self.obstacles = Obstacles()
         self.crowded: Collection[Cell] = ()
@@ -65,6 +67,8 @@ class Driver:
         self._goal: Cell | None = None
         self._line: Sequence[Cell] = ()
         self._barred: Cell | None = None
+        self._jammed: set[Cell] = set()  # round the way that it has given up
+        self._last_blocker: Cell | None = None
         self._set_off_at = -inf  # when it last moved, or was given another cell to move to
         self.pace = replace(road_map.pace, speed_m_s=min(road_map.pace.speed_m_s, state.speed_m_s))
         """Its own, if that is slower than the usual one. It takes the others to be as slow."""
@@ -72,9 +76,12 @@ class Driver:
         self._patience_s = _PATIENCE * self.pace.drive_s(1)
         self._shunned: dict[Cell, tuple[float, float]] = {}  # at a cost of so many seconds, and until when
         self._hurries_from: Cell | None = None
-        self._salt = 0
+        self._salt, self._escapes = 0, False
         self._minds_parking_until = -inf
-        self._router = road_map.router
+        self.entries: list[Entry] = []
+        """Where the route goes into passages that have lights."""
+        self._halt: int | None = None  # the place in the route beyond which the vehicle may not drive yet
+        self._sent: tuple[Route, int | None] = (), None
         self._plan_at = inf
         self._stopped_at: dict[Cell, float] = {}  # by the cell of the robot that was in its way
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
@@ -103,6 +110,15 @@ class Driver:
         """On how many cells robots have been in its way, since it last got anywhere."""
         return sum(at >= self.trail.since for at in self._stopped_at.values())
 
+    @property
+    def at(self) -> int:
+        """The place of `here` in the route."""
+        return self._at
+
+    @property
+    def is_at_a_light(self) -> bool:
+        return self._at == self._halt
+
     def ahead(self, steps: int) -> Cell | None:
         return self.route[self._at + steps] if self._at + steps < len(self.route) else None
 
@@ -117,24 +133,6 @@ class Driver:
         drive_s = (self._along[-1] - self._along[at]) * self.road_map.floor.cell_m / state.speed_m_s
         return drive_s + (turns + 0.5) * self.road_map.equipment.leg_overhead_s(state.speed_m_s)
 
-    def clears_at(self) -> float:
-        """When its route will have ended, or led clear of where it has lingered, if nobody blocks it."""
-        trail, pace, at, began = self.trail, self.road_map.pace, self.now, self._at
-        for place in range(self._at, len(self.route)):
-            is_clear = trail.since_on(self.route[place], self.now) > (2 * trail.since + self.now) / 3
-            if is_clear or place in self._corners or place == len(self.route) - 1:
-                at += pace.equipment.turn_s + pace.drive_s(self._along[place] - self._along[began])
-                began = place
-            if is_clear:
-                break
-        return at
-
-    def will_pass(self, cell: Cell) -> bool:
-        return cell in self.route[self._at :]
-
-    def first_saw(self, cell: Cell) -> float:
-        return self._seen[cell][0]
-
     def has_seen(self, cell: Cell) -> bool:
         return cell in self._seen
 
@@ -145,8 +143,6 @@ class Driver:
         return self.now >= at
 
     def observe(self, state: VehicleState, now: float) -> None:
-        if state.cell == self.state.cell == self.here and state.sight != self.state.sight:
-            self.saw_life_at = now
         before, self.state, self.now, self.due = self.here, state, now, inf
         self.here = state.cell if state.stop_cell is None else state.stop_cell
         if self.here != before or not (self.stands and self.can_drive) or self.moved_at == -inf:
@@ -155,15 +151,20 @@ class Driver:
             self._hurries_from = None
         self.trail.extend(self.here, now)
         self._keep_to_the_route()
-        blocker = self.ahead(1) if self.stands and self.can_drive else None
+        if self.is_at_a_light:
+            self._set_off_at = now
+        blocker = self.ahead(1) if self.stands and self.can_drive and not self.is_at_a_light else None
         if blocker is not None and blocker not in state.sight:
-            sees = state.stop_cell is not None  # any other vehicle finds its own way
+            # A vehicle with no stop cell finds its own way, and a pilot always says what keeps it back.
+            sees = state.stop_cell is not None and not self.road_map.is_blind
             blocker = (
                 blocker if sees and self.is_past(self._set_off_at + self._unseen_s + self._creep_s) else None
             )
         if blocker != self.blocker:
-            self.blocker, self.blocked_at = blocker, now
+            self.blocker = blocker
             if blocker is not None:
+                if blocker != self._last_blocker:  # a vehicle with a scanner tries one cell again and again
+                    self._last_blocker, self.blocked_at = blocker, now
                 self._stopped_at = {
                     cell: at for cell, at in self._stopped_at.items() if at >= self.trail.since
                 }
@@ -175,13 +176,31 @@ class Driver:
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
         """Where the route first meets the `line`, it goes on along that. It avoids `barred` if it can."""
         self._goal, self._line, self._barred = goal, line, barred
-        self._router, self._salt = self.road_map.router, self.random.randrange(1, _SALTS)
+        self._salt, self._escapes = self.random.randrange(1, _SALTS), False
         self._plan(self._committed())
 
-    def escape_to(self, goal: Cell) -> None:
-        self._goal, self._line, self._barred = goal, (), None
-        self._router, self._salt = self.road_map.escape_router, 0
+    def escape_to(self, choose_goal: Callable[[], Cell]) -> None:
+        """For a robot that only wants to get away from where it is."""
+        if not self._escapes:
+            ahead = () if self.blocker is None else self.route[self._at + 1 :][:_JAM_AHEAD]
+            within = self.road_map.ground.within
+            self._jammed = {one for cell in ahead for one in (cell, *within(cell, _JAM_RADIUS))}
+        self._escapes = True
+        self._goal, self._line, self._barred = choose_goal(), (), None
         self._plan(self._committed())
+
+    def send(self, halt: int | None) -> None:
+        """Gives the vehicle the route, as far as this place in it."""
+        self._halt = halt
+        # A new plan, or the end of a hold, clears the vehicle's route.
+        is_cleared = self.stands and self.state.goal is None and self.ahead(1) is not None
+        if (
+            self._sent[0] is not self.route
+            or self._sent[1] != halt
+            or (is_cleared and not self.is_at_a_light)
+        ):
+            self._sent = self.route, halt
+            self._vehicle.follow(self.route[self._at : None if halt is None else halt + 1])
 
     def move_up(self, cells: Sequence[Cell]) -> None:
         """Along these cells, of which the vehicle holds the first."""
@@ -201,8 +220,6 @@ class Driver:
         """Plans again, if it has been blocked for long enough."""
         if self.blocker is None or not self.is_past(self._plan_at):
             return
-        if not self.road_map.layout.lanes[self._heading, self.here]:  # whoever keeps to the lane goes first
-            self.shun(self.blocker, _WRONG_WAY_S)
         if self.road_map.roles[self.blocker] == Role.PARKING:
             self._minds_parking_until = self.now + _PARKED_REMEMBERED_S
         if choose_goal:
@@ -211,11 +228,23 @@ class Driver:
         self.is_past(self._plan_at)
         self._plan([self.here])
 
-    def ways_out(self, count: int) -> dict[Cell, float]:
-        """So many cells, with the seconds that it would cost to escape to each, the cheapest first."""
-        costs = self.road_map.escape_router.nearest(self.here, self._heading, self._tolls(), count)
+    def ways_out(self, count: int, *, passes_lights: bool = False) -> dict[Cell, float]:
+        """So many cells, with the seconds that it would cost to drive to each, the cheapest first."""
+        router = self.road_map.router
+        router.minds_parking, router.breaks_rules = False, self._is_shut_in
+        passages, tolls = self.road_map.passages, self._tolls()
+        if not (passes_lights or passages.depths.get(self.here)):
+            tolls |= dict.fromkeys(passages.entrances, BARRED)
+        costs = router.nearest(self.here, self._heading, tolls, count)
         per_s = self._cost_per_s
         return {cell: cost / per_s for cell, cost in costs.items()}
+
+    @property
+    def _is_shut_in(self) -> bool:
+        if self.blocker is None:
+            return False
+        is_late = self._escapes and self.now > self.trail.since + _SHUT_IN_S
+        return is_late or self.blocker in self.obstacles.staying
 
     @property
     def _cost_per_s(self) -> float:
@@ -237,10 +266,9 @@ class Driver:
             if self.state.stop_cell is not None or self.state.goal is None:
                 self._plan([self.here])
             return
-        if self.stands and (onward := self.ahead(1)) is not None:
+        is_turning = self.stands and self.can_drive and not self.is_at_a_light
+        if is_turning and (onward := self.ahead(1)) is not None:
             self._heading = self.road_map.ground.move(self.here, onward)
-            if self.state.goal is None:  # a new plan, or the end of a hold, has cleared it
-                self._vehicle.follow(self.route[self._at :])
         elif self._at:
             self._heading = self.road_map.ground.heading_after(self.route[self._at - 1], self.here)
 
@@ -261,9 +289,14 @@ class Driver:
     def _tolls(self) -> dict[Cell, int]:
         per_s = self._cost_per_s
         costs_s = {cell: cost_s for cell, (cost_s, until) in self._shunned.items() if self.now < until}
+        passages = self.road_map.passages
         for cell, (first_at, last_at) in self._seen.items():
             cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
+            if self.here in passages.inside and cell in passages.block_at and last_at == self.now:
+                cost_s += _IN_A_PASSAGE_S
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
+        for cell in self._jammed if self._escapes else ():
+            costs_s[cell] = costs_s.get(cell, 0.0) + _JAMMED_S
         tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
@@ -278,17 +311,20 @@ class Driver:
     def _committed(self) -> list[Cell]:
         """The cells with which a new route has to begin."""
         if self.stands and self.here == self._hurries_from and self._heading != ANY_HEADING:
-            ground, costs = self.road_map.ground, self.road_map.layout.costs
-            onward = ground.onward(self.here, self._heading)
+            onward = (ground := self.road_map.ground).onward(self.here, self._heading)
             if (
-                costs[self._heading, self.here] <= _OPEN_COST
-                and costs[ground.heading_after(self.here, onward), onward] <= _OPEN_COST
+                self._is_open(self._heading, self.here)
+                and self._is_open(ground.heading_after(self.here, onward), onward)
                 and onward not in self._seen
             ):
                 return [self.here, onward, ground.straight_on(self.here, onward)]
         if self.stands or self.ahead(0) != self.here:
             return [self.here]
         return list(self.route[self._at : self._at + 1 + _LEAD])
+
+    def _is_open(self, move: int, cell: Cell) -> bool:
+        road_map = self.road_map
+        return bool(road_map.lawful[move, cell] and road_map.layout.costs[move, cell] <= _OPEN_COST)
 
     def _plan(self, first: list[Cell]) -> None:
         assert self._goal is not None
@@ -306,15 +342,19 @@ class Driver:
 
     def _search(self, first: list[Cell], heading: int, tolls: Mapping[Cell, int]) -> list[Cell]:
         assert self._goal is not None
-        self._router.minds_parking = self.now < self._minds_parking_until
-        cells = self._router.route(first[-1], heading, self._goal, tolls, self._salt)
+        router = self.road_map.router
+        router.minds_parking, router.breaks_rules = self.now < self._minds_parking_until, self._is_shut_in
+        cells = router.route(first[-1], heading, self._goal, tolls, self._salt)
+        if not (router.breaks_rules or self.obstacles.staying.isdisjoint(cells[1:-1])):
+            router.breaks_rules = True
+            cells = router.route(first[-1], heading, self._goal, tolls, self._salt)
         return cells and first[:-1] + cells
 
     def _follow(self, route: Route) -> None:
         if route != self.route[self._at :]:
             if route[1:2] != (self.ahead(1),):
-                self.blocker, self._set_off_at = None, self.now
+                self.blocker, self._last_blocker, self._set_off_at = None, None, self.now
             self.route, self._at = route, 0
             self._corners = self.road_map.ground.corners(route)
             self._along = self.road_map.ground.along(route, self.state.speed_m_s / self.road_map.floor.cell_m)
-            self._vehicle.follow(route)
+            self.entries, self._halt = self.road_map.passages.entries(route), None

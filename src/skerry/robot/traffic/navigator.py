@@ -1,7 +1,9 @@
 """The navigator of a solid robot. It keeps a stack of manoeuvres, with the one for the job at the bottom.
 
-Two rules come before any manoeuvre. A robot that is blocked in a two-way block backs out or stays, as
-`blocks` says. And one that gets nowhere drives off, as `jams` says.
+Three rules come before any manoeuvre. A robot that meets another in a passage turns round or stays, as
+`meetings` says. In the line of a light it waits or comes back later, as `lights` says. Anywhere else, one
+that is blocked and has got nowhere for long takes any other lane. That ends every circle of robots that wait
+for each other, since lanes lead from everywhere to any free cell.
 
 To the rest of the robot, a station is one cell. So `locate` says that a robot is on that cell while it stands
 in any berth, and that it waits there while it is in the line, or rests because the line is full.
@@ -13,15 +15,16 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.floors.layout import Block
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.model.telemetry import REPORT_EVERY_S
+from skerry.net.radio.logical_clock import LogicalClock
 from skerry.robot.berth_yielding import Turns
-from skerry.robot.traffic import blocks, jams
+from skerry.robot.traffic import meetings
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.errands import Charge, Errand
-from skerry.robot.traffic.gate import Gate
-from skerry.robot.traffic.manoeuvres import LEAST_STAY_S, OVER, DriveOff, LeaveJam, Manoeuvre, Rest
+from skerry.robot.traffic.lights import ComeBack, Lights
+from skerry.robot.traffic.manoeuvres import OVER, DriveOff, LeaveJam, Manoeuvre
+from skerry.robot.traffic.rests import LEAST_STAY_S, Rest, RestUntil
 from skerry.robot.traffic.road_map import road_map_of
 from skerry.robot.traffic.visit import Visit
 
@@ -30,6 +33,12 @@ _JAM_COST_S = 5.0  # likewise
 _REST_KEPT_S = 60.0  # when it is sent to another station
 _JITTER = (0.9, 1.2)
 _AWAY_FROM_A_JAM_S = (6.0, 18.0)
+_PATIENCE_S, _IN_A_CROWD_S = 15.0, 8.0  # of getting nowhere, before a robot that is blocked leaves
+_A_CROWD = 3  # hold-ups
+_AT_A_BUSY_STATION_S = 6.0  # a crowd there shuts in those that want to leave
+_BLOCKED_LEGS, _BLOCKED_LEGS_IF_RESTING = 0.5, 2
+_DITHERING_S = 25.0  # of getting nowhere, with nobody in its way
+_LEGS_AFTER_A_MEETING = 7
 _HELD_UP_AFTER_S = 5.0
 _SLOWED = 1.05  # by stops for others
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
@@ -44,10 +53,12 @@ class TrafficNavigator:
         self.way_out: Cell | None = None
         self.crowded: Collection[Cell] = ()
         self.due, self.held_up_until = inf, -inf
+        self.clock = LogicalClock()
         self._context = context
         self._vehicle = vehicle
         self._road_map = road_map_of(context.floor, context.equipment)
         self._driver: Driver | None = None
+        self._lights: Lights  # it is made with the driver
         self._state: VehicleState | None = None  # as the vehicle reported it
         self._target: Cell | None = None
         self._stack: list[Manoeuvre] = []
@@ -55,13 +66,17 @@ class TrafficNavigator:
         self._jitter = context.random.uniform(*_JITTER)
         self._settled_at = inf
         self._expects_a_line = False  # at a belt where a parcel waits, since it found one at the last
-        self._was_awaited = False
+        self._was_awaited = self._waits_at_its_light = False
         self._idle_at = inf
-        self._guide_at = -inf
+        self._guide_at = self._in_line_at = -inf
 
     @property
     def is_settled(self) -> bool:
         return bool(self._stack) and self._stack[-1].is_settled
+
+    @property
+    def _is_queueing(self) -> bool:
+        return bool(self._stack) and (self._stack[-1].is_queueing or self._waits_at_its_light)
 
     def on_plan(self) -> None:
         road_map = road_map_of(self._context.floor, self._context.equipment)
@@ -78,7 +93,7 @@ class TrafficNavigator:
         if target is None or (state.cell == target and state.goal is None):
             return state
         at_charger = bool(self._stack) and isinstance(self._stack[0], Charge)
-        if (at_charger and target in state.sight) or (self._stack and self._stack[-1].is_queueing):
+        if (at_charger and target in state.sight) or self._is_queueing:
             docking = Docking.WAITING_FOR_CHARGER if at_charger else Docking.WAITING_FOR_BERTH
             return replace(state, cell=target, goal=None, to_go_m=0.0, docking=docking)
         to_go_s = self._driver.to_go_s(state) if self._driver and len(self._stack) == 1 else None
@@ -90,9 +105,12 @@ class TrafficNavigator:
         self.due = inf
         if self._state is None or state.charge <= 0:
             return False
-        driver = self._driver = self._driver or Driver(
-            self._road_map, self._vehicle, self._context.random, self._state, now
-        )
+        if (driver := self._driver) is None:
+            driver = self._driver = Driver(
+                self._road_map, self._vehicle, self._context.random, self._state, now
+            )
+            self._lights = Lights(driver, self._context, self.clock)
+            self.clock.at(now)
         driver.crowded = self.crowded
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
@@ -109,21 +127,19 @@ class TrafficNavigator:
                 driver.trail.since = now
             still_said_until = min(self.held_up_until, now + 2 * REPORT_EVERY_S)
             self.held_up_until = inf if self._is_held_up(driver, turns) else still_said_until
+            self._waits_at_its_light = False
             if driver.can_drive:
-                self._change(
-                    self._out_of_a_jam(driver) or self._out_of_a_block(driver) or self._into_a_queue(driver)
-                )
-            if driver.can_drive and not blocks.block_ahead(driver):
-                self._change(self._stack[-1].step())
+                self._change(driver, self._next_manoeuvre(driver))
+            driver.send(self._lights.halt())
             self._settled_at = min(self._settled_at, now) if self.is_settled else inf
-        is_blocked = driver.blocker is not None and not self.is_settled
+        is_blocked = (driver.blocker is not None or driver.is_at_a_light) and not self.is_settled
         self.due = min(driver.due, now + _LOOK_AGAIN_S if is_blocked else inf)
         return len(self._stack) == 1 and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth
 
     def _end_a_rest_if_wanted(self, turns: Turns) -> None:
         is_news, self._was_awaited = turns.awaited and not self._was_awaited, turns.awaited
         for manoeuvre in self._stack[1:] if is_news else ():
-            if isinstance(manoeuvre, Rest):
+            if isinstance(manoeuvre, Rest) and not isinstance(manoeuvre, RestUntil):
                 manoeuvre.cut_short()
 
     def _is_held_up(self, driver: Driver, turns: Turns) -> bool:
@@ -155,6 +171,7 @@ class TrafficNavigator:
             if driver.state.deck:
                 self._expects_a_line = before.met_a_backlog
         driver.obstacles.begin_a_trip()
+        self._lights.begin_a_trip()
         first = self._first_manoeuvre(driver, target, turns)
         unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
         if (
@@ -165,7 +182,7 @@ class TrafficNavigator:
             # Spare robots that went from one full line straight to the next would never thin out.
             first.refusals = before.refusals
             unfinished = [one for one in self._stack if one.makes_room or isinstance(one, Rest)]
-        if before and not unfinished and jams.dithers(driver, self._stack[-1]):
+        if before and not unfinished and not self.is_settled and _dithers(driver):
             unfinished = [LeaveJam(driver)]
             unfinished[0].start()
         self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
@@ -176,7 +193,7 @@ class TrafficNavigator:
         if unfinished:
             self._stack = [first, *unfinished]
         else:
-            self._change(first)
+            self._change(driver, first)
 
     def _first_manoeuvre(self, driver: Driver, target: Cell | None, turns: Turns) -> Manoeuvre:
         if target is None:
@@ -189,76 +206,88 @@ class TrafficNavigator:
         errand.turns = turns
         return errand
 
-    def _change(self, manoeuvre: Manoeuvre | None) -> None:
+    def _change(self, driver: Driver, manoeuvre: Manoeuvre | None) -> None:
         """Puts a manoeuvre on the stack, or takes off one that is `OVER`. Then it starts the one on top."""
         for _ in range(_MOST_CHANGES):
             if manoeuvre is None:
                 return
-            if manoeuvre is OVER:
-                self._stack.pop()
-            else:
+            if manoeuvre is not OVER:
                 self._stack[_MOST_MANOEUVRES - 1 :] = [manoeuvre]
+            elif not isinstance(self._stack.pop(), LeaveJam) and _dithers(driver):
+                self._stack.append(LeaveJam(driver))
             manoeuvre = self._stack[-1].start()
-            assert self._driver is not None
-            self._driver.is_past(self._driver.now + _LOOK_AGAIN_S)  # in case its route is the one that it had
+            driver.is_past(driver.now + _LOOK_AGAIN_S)  # in case its route is the one that it had
 
-    def _out_of_a_block(self, driver: Driver) -> Manoeuvre | None:
-        if (block := blocks.block_ahead(driver)) is None:
-            return None
-        if (mouth := blocks.way_back(driver, block)) is None:
-            return self._out_of_a_standoff(driver, block)
-        patience_s = blocks.patience_s(driver, is_backing_out=isinstance(self._stack[-1], DriveOff))
+    def _next_manoeuvre(self, driver: Driver) -> Manoeuvre | None:
+        top = self._stack[-1]
+        if meetings.is_in_one(driver):
+            return self._out_of_a_meeting(driver)
+        if top.is_settled or (line := self._lights.in_line()) is None:
+            return self._out_of_a_jam(driver) or top.step()
+        if isinstance(line, ComeBack) or not driver.is_past(line.until):
+            driver.obstacles.forget([] if driver.blocker is None else [driver.blocker])
+            self._in_line_at = driver.now + _LOOK_AGAIN_S
+            is_for_a_berth = isinstance(top, Visit) and driver.route[-1] in self._road_map.passages.inside
+            if not isinstance(line, ComeBack):
+                self._waits_at_its_light = is_for_a_berth
+                return None
+            self._context.recorder.count("robot_left_a_light")
+            del self._stack[1:]
+            return RestUntil(driver, line.in_s, is_queueing=is_for_a_berth)
+        if driver.blocker is not None and driver.is_past(line.dead_at):
+            driver.obstacles.take_to_stay(driver.blocker, driver.now)
+        return self._out_of_a_jam(driver) or top.step()
+
+    def _out_of_a_meeting(self, driver: Driver) -> Manoeuvre | None:
+        assert driver.blocker is not None
+        is_backing_out = isinstance(self._stack[-1], DriveOff)
+        patience_s = meetings.patience_s(driver, ran_a_light=self._lights.ran_one and not is_backing_out)
         if not driver.is_past(driver.blocked_at + self._jitter * patience_s):
             return None
-        assert driver.blocker is not None
+        self._jitter = driver.random.uniform(*_JITTER)
+        self._lights.on_meeting()
+        if (cell := meetings.way_back(driver)) is None:
+            driver.get_round()  # a way may lead across a charger
+            return None
         self._context.recorder.count("robot_backed_out")
-        self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(*_JITTER)
+        self._retreats += 1
         driver.shun(driver.blocker, self._retreats * _RETREAT_COST_S)
-        errand, *plan = [one for one in self._stack if not isinstance(one, Gate | DriveOff)]
-        if isinstance(errand, Errand) and not plan:
-            plan = errand.after_backing_out(block, mouth, self._retreats)
-        self._stack[1:] = plan
-        if self._road_map.block_at.get(driver.here) is block:
-            return DriveOff(driver, mouth.exit, barred=driver.blocker)
-        return self._stack.pop()  # which starts it anew
-
-    def _out_of_a_standoff(self, driver: Driver, block: Block) -> Manoeuvre | None:
-        """It is shut in a dead end."""
-        cell = blocks.place_to_make_way(driver, block)
-        patience_s = self._jitter * blocks.patience_s(driver, is_backing_out=True)
-        if cell is not None and driver.is_past(driver.blocked_at + patience_s):
-            self._jitter = driver.random.uniform(*_JITTER)
-            return DriveOff(driver, cell, barred=driver.blocker)
-        driver.get_round()  # a way may lead across a charger
-        return None
-
-    def _into_a_queue(self, driver: Driver) -> Manoeuvre | None:
-        """It doesn't drive round those that wait for a block through which it wants to go too."""
-        mouth = None if driver.blocker is None else self._road_map.gate_at.get(driver.blocker)
-        if mouth and len(self._stack) == 1 and driver.will_pass(mouth.cell):
-            return Gate(driver, mouth)
-        return None
+        if is_backing_out:
+            self._stack.pop()
+        passages, errand = self._road_map.passages, self._stack[0]
+        if len(self._stack) == 1 and not passages.is_a_door(passages.block_at[driver.here]):
+            if isinstance(errand, Errand) and driver.blocker == driver.route[-1]:
+                self._stack.append(errand.try_later())  # the robot at its goal may stay for long
+            else:
+                self._stack.append(RestUntil(driver, _LEGS_AFTER_A_MEETING * driver.pace.leg_s))
+        return DriveOff(driver, cell, barred=driver.blocker)
 
     def _out_of_a_jam(self, driver: Driver) -> Manoeuvre | None:
-        if not driver.is_past(jams.leaves_at(driver, self._stack[-1], self._jitter)):
+        top = self._stack[-1]
+        if driver.blocker is None or top.is_settled or isinstance(top, LeaveJam):
             return None
-        if any(isinstance(one, LeaveJam) for one in self._stack):
+        blocked_s = driver.pace.leg_s * (_BLOCKED_LEGS_IF_RESTING if isinstance(top, Rest) else _BLOCKED_LEGS)
+        patience_s = self._jitter * _patience_s(driver, top)
+        stuck_since = max(driver.trail.since, self._in_line_at)
+        if not driver.is_past(max(stuck_since + patience_s, driver.blocked_at + blocked_s)):
             return None
         self._context.recorder.count("robot_left_a_jam")
-        if driver.blocker is not None:
-            self._jams += 1
-            driver.shun(driver.blocker, self._jams * _JAM_COST_S)
-        elif isinstance(self._stack[-1], Rest):  # it only moves on: with a new rest each time, none would end
-            return LeaveJam(driver)
+        self._jams += 1
+        driver.shun(driver.blocker, self._jams * _JAM_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
-        elif self._stays_away(driver):
+        elif len(self._stack) == 1 and self._jams > 1:
             self._stack.append(Rest(driver, driver.random.uniform(*_AWAY_FROM_A_JAM_S)))
         return LeaveJam(driver)
 
-    def _stays_away(self, driver: Driver) -> bool:
-        """Only fewer robots help at a bottleneck. So that no parcel is kept back for long, a carrier stays
-        away only once, and no robot does after it has lost a turn at a block."""
-        if len(self._stack) > 1 or self._retreats or (driver.state.deck and self._jams != 2):
-            return False
-        return driver.hold_ups > 1 and bool(self._road_map.is_near_a_bottleneck[driver.here])
+
+def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
+    if isinstance(manoeuvre, Visit) and manoeuvre.is_short_of_its_line:
+        if not manoeuvre.turns.awaited or driver.road_map.is_near_a_bottleneck[driver.here]:
+            return _AT_A_BUSY_STATION_S
+    return _IN_A_CROWD_S if driver.hold_ups >= _A_CROWD else _PATIENCE_S
+
+
+def _dithers(driver: Driver) -> bool:
+    """Short rests, meetings, or a job that changes again and again, can keep a robot near one spot."""
+    return driver.now > driver.trail.since + _DITHERING_S

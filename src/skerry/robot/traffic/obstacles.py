@@ -34,9 +34,6 @@ class Obstacles:
         met = self._met.items()
         return {cell for cell, one in met if one.watched_s + one.returns * _A_RETURN_S >= _STAYS_AFTER_S}
 
-    def watched_s(self, cell: Cell) -> float:
-        return self._met[cell].watched_s if cell in self._met else 0.0
-
     def observe(self, blocker: Cell | None, now: float) -> None:
         before, self._blocker = self._blocker, blocker
         self.forget([cell for cell, one in self._met.items() if now > one.met_at + _REMEMBERED_S])
@@ -48,6 +45,9 @@ class Obstacles:
         elif now >= one.met_at + _A_RETURN_S:
             one.returns += 1
         one.met_at = now
+
+    def take_to_stay(self, cell: Cell, now: float) -> None:
+        self._met[cell] = _Obstacle(now, _STAYS_AFTER_S)
 
     def forget(self, cells: Iterable[Cell]) -> None:
         for cell in cells:

@@ -1,14 +1,14 @@
 cimport cython
 
 cdef class Router:
-    cdef int _moves, _width, _turn_cost, _barred, _step_cost, _stamp, _heaped
+    cdef int _moves, _width, _turn_cost, _barred, _unlawful, _step_cost, _stamp, _heaped
     cdef long long[::1] _heap
     cdef bint _is_grid
     cdef unsigned char[::1] _heading_after
     cdef int[::1] _onward, _xs, _ys, _turn_costs, _kinds, _tolls, _stamps, _paid
     cdef short[::1] _came_by
     cdef unsigned short[::1] _costs, _turn_tolls, _parking_tolls
-    cdef public bint minds_parking
+    cdef public bint minds_parking, breaks_rules
 
     @cython.locals(state=int, cell=int)
     cpdef list route(self, int origin, int heading, int goal, tolls, int salt=*)

@@ -19,6 +19,9 @@ from skerry.floors.grid import Grid
 from skerry.floors.ground import FORBIDDEN_TURN, NOWHERE, Ground, Move
 from skerry.floors.layout import BARRED, STEP_COST
 
+UNLAWFUL = 0x8000
+"""Is added to the cost of a step that a route may take only while the router `breaks_rules`."""
+
 _TURNING_BACK = 135  # degrees, from which a turn costs half as much again
 _PARKING_TOLL = 3 * STEP_COST
 _FORBIDDEN_TURN_COST = 1000 * STEP_COST
@@ -31,7 +34,7 @@ class Router:
         self._moves, self._width = moves, ground.extent[0]
         self._is_grid = isinstance(ground, Grid)
         self._turn_cost = turn_cost
-        self._barred, self._step_cost = BARRED, STEP_COST
+        self._barred, self._unlawful, self._step_cost = BARRED, UNLAWFUL, STEP_COST
         self._onward, self._heading_after = steps.onward.ravel().data, steps.heading_after.ravel().data
         self._xs, self._ys = (row.data for row in ground.points.round().astype(np.intc))
         turn_costs = turn_cost * (steps.turns > 0) + turn_cost // 2 * (steps.turns >= _TURNING_BACK)
@@ -47,7 +50,7 @@ class Router:
         self._heap = np.zeros(pushes + moves + 2, np.longlong).data
         self._heaped = 0
         self._parking_tolls = np.zeros(cells, np.uint16).data
-        self.minds_parking = False
+        self.minds_parking = self.breaks_rules = False
         self.set_costs(costs, np.zeros(cells, np.uint16))
 
     def set_parking(self, cells: Iterable[Cell]) -> None:
@@ -129,8 +132,10 @@ class Router:
             for move in range(moves):
                 step = state - heading + move
                 cost = self._costs[step]
-                if cost == self._barred:
-                    continue
+                if cost >= self._unlawful:
+                    if cost == self._barred or not self.breaks_rules:
+                        continue
+                    cost -= self._unlawful
                 if self._is_grid:  # this is quicker than the tables, which are seldom in the cache
                     x, y = here_x + (move == 2) - (move == 1), here_y + (move == 3) - (move == 0)
                     onward = x + y * self._width

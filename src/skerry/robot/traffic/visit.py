@@ -14,17 +14,18 @@ from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
 from skerry.floors.layout import Bay
-from skerry.floors.layout.capacity import cycle_s
+from skerry.floors.layout.capacity import Pace, cycle_s
 from skerry.model.ports import NodeContext
 from skerry.robot.berth_yielding import DRAINED_AWAY_S, turn_s
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.errands import Errand
-from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre, Rest
+from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
+from skerry.robot.traffic.rests import Rest
 
 _FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
 _CUT_IN_CELLS = 30  # before the bay
-_NEAR_CELLS = 20
-_AT_THE_SIDE_S = 0.5
+_NEAR_CELLS = 10
+_AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
 _AT_THE_TAIL_S = 2.0
 _HELD_IN_A_LANE_S = 3.0  # by through traffic, before a robot can leave its berth
 _FURTHER_BACK_S = 1.0
@@ -33,6 +34,7 @@ _IDLE_TURN_S = (25.0, 35.0)
 _IDLE_IN_A_LANE_S = (8.0, 12.0)
 _LAP_AFTER_S = 20.0  # of giving way and coming straight back, which gets it nowhere
 _TRIES_PER_PASS = 3
+_UNSEEN_S = 20.0  # after its turn, a robot that can see nobody behind it takes it that one waits
 _STILL_IN_A_LANE_S = 20.0
 
 
@@ -56,12 +58,9 @@ class Visit(Errand):
         self._may_cut_in = bay.is_off_the_road and may_cut_in
 
     @property
-    def is_at_its_queue(self) -> bool:
-        return self._driver.blocker in self._bay.cells
-
-    @property
-    def is_spare(self) -> bool:
-        return not self.turns.awaited and self._driver.ahead(_NEAR_CELLS) is None
+    def is_short_of_its_line(self) -> bool:
+        """It is nearly there, but what blocks it is not in the bay."""
+        return self._driver.ahead(_NEAR_CELLS) is None and self._driver.blocker not in self._bay.cells
 
     @property
     def is_in_berth(self) -> bool:
@@ -73,8 +72,6 @@ class Visit(Errand):
         self._passes_from, self._in_berth_at = None, inf
         if self.is_in_berth:
             driver.move_up([driver.here])
-        elif gate := self._wait_outside():
-            return gate
         elif driver.stands and driver.here in self._bay.line:
             driver.move_up(self._way[self._way.index(driver.here) :])
         elif self._may_cut_in and self.turns.awaited:
@@ -97,7 +94,7 @@ class Visit(Errand):
         if self.is_in_berth:
             return self._take_turns()
         if self.is_queueing:
-            if not self._bay.is_off_the_road and driver.is_past(driver.moved_at + _STILL_IN_A_LANE_S):
+            if not self._bay.is_off_the_road and driver.is_past(driver.moved_at + self._in_a_lane_s):
                 return self.try_later()  # the robot in the berth may have no other way out
             self._wait_in_line()
             return None
@@ -107,6 +104,17 @@ class Visit(Errand):
             self._cut_in()
         driver.get_round()
         return None
+
+    @property
+    def _in_a_lane_s(self) -> float:
+        """For how long it stands in a line that lies in a lane. The head of it leaves soonest."""
+        if self._driver.blocker in self._berths and self.turns.awaited:
+            return cycle_s(1, self._pace) + _HELD_IN_A_LANE_S
+        return _STILL_IN_A_LANE_S
+
+    @property
+    def _pace(self) -> Pace:
+        return replace(self._driver.pace, handling_s=self._context.handling_s)
 
     def _cut_in(self) -> None:
         self._may_cut_in, berth = False, self._bay.berths[0]
@@ -121,7 +129,9 @@ class Visit(Errand):
                 if cell in self._bay.line and not driver.has_seen(cell) and driver.here not in self._way:
                     driver.move_up((driver.here, *self._way[self._way.index(cell) :]))
                     return None
-            if driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
+            if driver.is_past(
+                driver.blocked_at + (_AT_THE_SIDE_S if self.turns.awaited else _SPARE_AT_THE_SIDE_S)
+            ):
                 if driver.blocker not in self._berths or driver.blocker == self._entry:
                     self._entry = tail
                 driver.head_for(self._entry, self._way, barred=driver.blocker)
@@ -147,13 +157,14 @@ class Visit(Errand):
                 driver.move_up((*self._way[self._way.index(driver.here) : -1], free[0]))
             return
         place = self._bay.line.index(driver.here)
-        pace = replace(driver.pace, handling_s=self._context.handling_s)
+        pace = self._pace
         still_at = driver.moved_at + cycle_s(1, pace) + pace.drive_s(1)
         still_at += 0.0 if self._bay.is_off_the_road else _HELD_IN_A_LANE_S
         wanted_at = min(self._awaited_at + pace.handling_s + pace.drive_s(1), driver.moved_at + _UNAWAITED_S)
         if driver.is_past(max(still_at, wanted_at) + place * _FURTHER_BACK_S):
             self._context.recorder.count("robot_passed_in_line")
             self._passes_from, self._awaited_at = driver.here, inf
+            driver.obstacles.take_to_stay(blocker, driver.now)
             beyond = self._way[self._way.index(blocker) + 1 :]
             driver.head_for(beyond[0], beyond, barred=blocker)
 
@@ -171,16 +182,18 @@ class Visit(Errand):
             self._in_berth_at = inf
             return None
         self._in_berth_at = min(self._in_berth_at, driver.now)
-        if not driver.is_past(self._in_berth_at + (turn_s(turns) if is_due else self._idle_turn_s)):
+        if not driver.is_past(
+            ends_at := self._in_berth_at + (turn_s(turns) if is_due else self._idle_turn_s)
+        ):
             return None
         if turns.parking:
             return Rest(driver, DRAINED_AWAY_S, parked_s=DRAINED_AWAY_S)
         self._entry, self._passes_the_line = self._way[0], False
         bay = self._bay
         minds_only_the_line = bay.is_off_the_road or (is_due and bay.line)
-        if not (
-            turns.asked or (bay.line[0] in state.sight if minds_only_the_line else driver.has_a_neighbour)
-        ):
+        is_seen = bay.line[0] in state.sight if minds_only_the_line else driver.has_a_neighbour
+        may_be_unseen = driver.road_map.is_blind and not bay.is_off_the_road
+        if not (turns.asked or is_seen or (may_be_unseen and driver.is_past(ends_at + _UNSEEN_S))):
             return None
         # With no line to join, it would be back before the robot for which it was asked to make way.
         if not (is_due or bay.is_off_the_road) or (turns.asked and not bay.line):
@@ -197,6 +210,6 @@ def _idle_turn_s(driver: Driver, bay: Bay) -> float:
     if bay.is_off_the_road:
         return driver.random.uniform(*_IDLE_TURN_S)
     taken = (berth, *road_map.ground.touching.get(berth, ()))
-    if all(cell in road_map.inside for cell in taken) and len(road_map.floor.ways_out(berth)) == 1:
+    if all(cell in road_map.passages.inside for cell in taken) and len(road_map.floor.ways_out(berth)) == 1:
         return inf  # at the end of a dead end it is in nobody's way
     return driver.random.uniform(*_IDLE_IN_A_LANE_S) if road_map.narrow.isdisjoint(bay.cells) else 0.0
