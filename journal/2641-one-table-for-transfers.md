@@ -31,4 +31,5 @@ The bench's file is longer than the protocol that it replaces, and [the way back
 A fifth could be had only by refusing hardware outside the three profiles, and by stopping a belt after each crash in a pick. The last two rows would go if a controller presented a parcel to one berth only, which the Modbus registers can't say today.
 
 ## Cost
-In real-peak.toml with its crashes and seed 7301, belt wait p99 was 8.89 s before and 9.80 s after, and the longest wait 14.6 s and 13.9 s. The second run also had other changes to the test bed.
+We ran the first 150 s of real-peak.toml, with its crashes and seed 7302, with and without this change alone. Every handover and drop was the same, and belt wait p99 was 3.95 s in both.
+In the whole scenario with seed 7301, belt wait p99 was 8.89 s before and 9.80 s after, and the longest wait 14.6 s and 13.9 s. The second run also had other changes to the test bed.

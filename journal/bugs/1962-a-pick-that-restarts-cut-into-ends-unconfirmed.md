@@ -14,7 +14,7 @@ A vehicle now takes the name that the belt asks for, and gives up a hold of an e
 **It can't be fixed without a load sensor or a scanner.** A controller that has restarted says the same whether it kept the parcel or missed the pick, and so does the vehicle. Only the chute can tell, and by then it has a permit, after which no second loading is safe. Keeping the vehicle in its berth until a person comes would give up every parcel that it really has.
 
 ## Test
-`test_a_parcel_is_fetched_again_after_its_controller_and_its_robot_restart_in_the_pick`. Its case with neither sensor is expected to fail. Fuzz seed 867301028 is probably of that kind too.
+`test_a_parcel_is_fetched_again_after_its_controller_and_its_robot_restart_in_the_pick`. Its case with neither sensor is expected to fail. Fuzz seed 867301028 has those faults too, and failed alike before and after this fix. It has not been traced to the end.
 
 ## Cost
 A vehicle with no load sensor leaves up to 60 s later if the belt's controller fails in its pick.
