@@ -47,6 +47,14 @@ def test_a_backup_brings_no_rejected_parcel_back(tmp_path, restored):
     assert pose.loaded is False and was_lost(CARRYING, pose)
 
 
+@pytest.mark.parametrize("action", ["pick", "drop"])
+def test_a_lift_that_was_begun_before_a_stop_is_not_ordered_again(tmp_path, action):
+    lift(start(tmp_path, Deck()), "1", "drop" if action == "pick" else "pick")
+    deck = Deck(CARRYING.label, Lift("2", action, CELL, "eject-0"), last_lift="1")
+    pose = start(tmp_path, deck).pursue(None, 0)
+    assert pose.loaded == (action == "pick") and not was_lost(deck, pose)
+
+
 def test_the_parcel_on_an_earlier_releases_deck_stays_aboard(tmp_path):
     deck = Deck(CARRYING.label, last_lift="1")
     assert not was_lost(deck, start(tmp_path, deck).pursue(None, 0))

@@ -1,6 +1,7 @@
 """The load sensor of a bench vehicle, which reads a file, since nothing is really aboard.
 
 The file stands for the vehicle itself, so the robot checks its deck's file against it as against any vehicle.
+A lift that its robot had begun before a stop counts as made, as by a vehicle that goes on by itself.
 A restored copy says nothing about the present. The vehicle is then empty, and has forgotten its last lift.
 """
 
@@ -32,6 +33,8 @@ class BenchLoad:
         self._mark = RestoreMark(path, self.stored.mark, self.stored.writes)
         if self._mark.shows_a_copy:
             self.stored = _forgotten()
+        elif deck.lift and self.stored.mark and self.stored.last_lift in (deck.last_lift, deck.lift.id):
+            self.stored = replace(self.stored, is_loaded=deck.lift.action == "pick", last_lift=deck.lift.id)
         with suppress(OSError):
             self._write(replace(self.stored, mark=self._mark.make(0, keeps_evidence=False), writes=0))
             self._mark.remove_earlier()
