@@ -109,6 +109,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2241](2241-excusing-silent-robots.md) Licences, which excuse silent robots from an owner's roll call.
 - [2242](2242-the-safe-speeds.md) The safe speeds of vehicles that have only a scanner.
 - [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
+- [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
+- [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -120,6 +122,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [27](27-shared-air.md) Shared air: one model for both drivers, checked against ns-3.
 - [28](28-a-cheaper-emulator.md) A cheaper link emulator, and what a wake-up costs.
 - [29](29-background-frames.md) Frames that wake nobody, and the gap between wake-ups.
+- [2560](2560-a-test-bed-for-three-seasons.md) A test bed for 3,300 solid robots on one machine.
 - [176](176-a-cheaper-simulator.md) A cheaper simulator, and why it is not ten times cheaper.
 
 **The checker**

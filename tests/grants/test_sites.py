@@ -5,12 +5,16 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from skerry.auction import STRATEGY
+from skerry.grants.messages import Call
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
-from skerry_testbed.history import events
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
 from tests.grants.site_of_crossings import SiteOfCrossings
+from tests.world.floors import fleet_setup_of
 
 CALLER = int(Kind.INDUCT)
 full = pytest.mark.full
@@ -26,13 +30,39 @@ def test_vehicles_are_granted_under_every_strategy(strategy, eject_radios):
     assert any(owner >= Kind.EJECT for owner in site.terms.cells_of) == eject_radios
 
 
-def test_an_eject_stations_radio_joins_no_groups():
-    def groups(radio):
-        site = SiteOfCrossings(radio=f"range_m = 7, fade_share = 0, {radio}")
-        first = site.simulation.writer.history().of(events.Groups)[-1]
-        return [array.tolist() for array in first.arrays()]
+def test_an_owner_whose_radio_is_mute_grants_through_the_second_nearest_station():
+    site = SiteOfCrossings()
+    owners, mute = site.terms.crossings.owners, site.setup.inducts
+    site.suffer("mute", mute)
+    assert site.run(40, lambda: sum(owners[ask.cell] in mute for ask in site.ordered) >= 5)
 
-    assert groups("eject_radios = true") == groups("eject_radios = false")
+
+def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
+    site = SiteOfCrossings()
+    assert site.run(20, site.all_grant)
+    site.suffer("crash", range(4))
+    pilots = [site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)]
+
+    def held_up():
+        return [pilot for pilot in pilots if pilot._is_held_up and pilot._holder._passages]
+
+    assert site.run(60, held_up)
+    pilot = held_up()[0]
+    pilot.follow = lambda route: None  # its navigator knows no other way
+    pilot._holder.on_call(Call(site.terms.plan, CALLER, 1))
+    assert pilot._holder.delays_a_call and site.run(2.5, lambda: not pilot._holder.delays_a_call)
+
+
+def test_an_eject_stations_radio_joins_no_groups():
+    rows = ["." * 29, "..E...........S...........E..", *["." * 29] * 3]
+    toml = "fleet.robots = 1\nradio = { fade_share = 0, eject_radios = true }\n[traffic]\n[scanner]"
+    setup = fleet_setup_of(rows, toml)
+    setup.start_cells = [0]
+    simulation = Simulation(setup, STRATEGY, MemoryWriter)
+    simulation.start()
+    assert len(set(simulation._links.at(0.0).groups().tolist())) == 1, "it hears both induct stations"
+    nodes, groups = simulation.writer.history().of(events.Groups)[0].arrays()
+    assert nodes.tolist() == list(setup.grouped) and groups[0] == groups[1] != groups[2]
 
 
 def test_a_new_site_grants_although_robots_are_mute_or_off_from_the_start():
@@ -66,6 +96,14 @@ def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
     site.suffer("crash", [0])
     site.run(3)
     assert site.grants_again() and site.contacts() == 0
+
+
+def test_an_owner_calls_the_holders_that_it_hears_if_every_station_has_lost_its_disk():
+    site = SiteOfCrossings()
+    robot, owner = site.await_a_holder()
+    site.suffer("crash", site.setup.stations, 0.2, disk="empty")
+    assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
+    assert robot in site.owner(owner).roll_call.missing and site.run(30, site.all_grant)
 
 
 def test_a_holder_that_falls_mute_gives_its_grant_back_at_a_dock():
