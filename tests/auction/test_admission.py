@@ -131,6 +131,17 @@ def test_what_piles_up_while_a_large_fleet_starts_is_not_listed_in_one_wave() ->
     assert listed(rig) == FLOOD[:40]
 
 
+def test_a_station_at_which_nothing_piled_up_lists_a_burst_at_once_just_after_the_start() -> None:
+    """Bug 1226."""
+    rig = Rig(most_unclaimed=999)
+    rig.robots.update(range(600))
+    rig.station()
+    rig.run(7)
+    rig.offer(*FLOOD[:8])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:8]
+
+
 @pytest.mark.parametrize("age_s", [0.0, 6.0])
 def test_in_a_storm_a_withdrawal_is_left_to_spread_unless_its_parcel_is_new(age_s: float) -> None:
     rig = hall(*range(10, 70), halted=False)

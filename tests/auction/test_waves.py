@@ -122,6 +122,17 @@ def test_a_robot_near_the_dock_learns_before_the_wave_that_it_has_got_a_parcel(b
     assert [node for node in LINE if busy.rig.view(node)] == [WEST, 0] and len(busy.digests()) == 1
 
 
+def test_in_a_rush_a_record_waits_for_no_wave(busy: Line) -> None:
+    busy.rig.run(0.35)
+    for _ in range(2):  # the first could be a wave
+        for _ in range(15):
+            busy.write(WEST)
+        busy.rig.run(0.02)
+    busy.rig.run(0.06)
+    record = busy.write(EAST)
+    assert busy.gossip(EAST)._store.shown_for(record) == record and NO_DEPTH not in busy.depths()
+
+
 def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
     busy.rig.members[1].running = False
     record = busy.write(WEST)

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import ENV, ROOT, SKERRY
 
 
@@ -20,12 +19,10 @@ fault = [{{at_s = {at_s - 1}, kind = "freeze", for_s = 112}}]
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "at_s", [20, pytest.param(8, marks=known_issue(1226, "it is slow soon after the fleet's start"))]
-)
+@pytest.mark.parametrize("at_s", [20, 8])
 def test_a_frozen_fleet_of_600_allocates_a_burst_within_a_second(tmp_path, at_s):
     (scenario := tmp_path / "burst.toml").write_text(frozen_burst(at_s))
     subprocess.run([*SKERRY, "sim", scenario, "--drain", "0", "--out", tmp_path / "run"], env=ENV, check=True)
     allocation_s = json.loads((tmp_path / "run" / "report.json").read_text())["allocation_s"]
     assert allocation_s["count"] > 250
-    expect(float(allocation_s["p99"]) <= 1, allocation_s)
+    assert float(allocation_s["p99"]) <= 1, allocation_s

@@ -24,7 +24,18 @@ _REVIEW_S = 1.0
 """The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
 _REVIEWS_TO_GO, _LONGEST_REVIEW_S = 8, 6.0
 """What a loaded robot plans matters little until it is nearly free. So its reviews are an eighth of that time
-apart."""
+apart. So are an empty robot's on a long drive, as long as it still looks round in time."""
+_LONGEST_EMPTY_REVIEW_S = 2.0
+
+
+def _review_gap_s(availability: Availability, age_s: float, slowness: float) -> float:
+    """A halted fleet has to come to rest in time, however short of processors it is."""
+    if availability.halted:
+        return _REVIEW_S
+    gap_s = min(availability.free_in_s / _REVIEWS_TO_GO, _LONGEST_REVIEW_S)
+    if availability.drive and not availability.free_in_s:
+        gap_s = min((availability.drive[1] - age_s) / _REVIEWS_TO_GO, _LONGEST_EMPTY_REVIEW_S)
+    return max(gap_s, _REVIEW_S * slowness)
 
 
 class DefaultBidder(BidderSteps):
@@ -141,8 +152,7 @@ class DefaultBidder(BidderSteps):
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
         self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
-        free_in_s = 0.0 if self._availability.halted else self._availability.free_in_s
-        gap_s = min(max(_REVIEW_S, free_in_s / _REVIEWS_TO_GO), _LONGEST_REVIEW_S)
+        gap_s = _review_gap_s(self._availability, now - self._availability_at, self._gossip.slowness)
         self._review_s = logical_now_s + gap_s * (0.5 + self._context.random.random())
         self.goal, self.charger = self._planner.heading, self._planner.charger
         self._renew(now, logical_now_s)

@@ -25,6 +25,7 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.model.node_names import NOBODY
 from skerry.model.ports import NodeContext
+from skerry.net.radio.logical_clock import FIRST_TIME_S
 
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
@@ -47,8 +48,8 @@ class Admission:
         config: BiddingConfig,
         starting_s: float,
     ) -> None:
-        """The fleet counts as just started until the logical time `starting_s`."""
-        self._starting_s = starting_s
+        """The fleet counts as just started until the logical time `starting_s`. Listing begins half way."""
+        self._starting_s, self._opening_s = starting_s, (FIRST_TIME_S + starting_s) / 2
         self._induct = context.me
         self._context = context
         self._table = table
@@ -62,6 +63,10 @@ class Admission:
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
+        if self._opening_s <= logical_now_s < self._starting_s:
+            listing = self._table.listings.get(self._induct)
+            if waiting <= (listing.count if listing else 0):  # nothing is left of what piled up meanwhile
+                self._starting_s = -inf
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
 

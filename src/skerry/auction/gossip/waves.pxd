@@ -1,13 +1,13 @@
 cimport cython
 
 cdef double inf, _RECENT_S, _BUSY_GAIN, _CALM_SHARE
-cdef long long NO_DEPTH, NOBODY, _PARENTS, _STRICT_TURNS, _RANKS, _TICKS_SENT
+cdef long long NO_DEPTH, NOBODY, _WAVE_WEIGHT, _PARENTS, _STRICT_TURNS, _RANKS, _TICKS_SENT
 
 @cython.final
 cdef class Waves:
     cdef readonly long long number
     cdef readonly double tick_s
-    cdef long long _me, _depth, _rank, _news_tick
+    cdef long long _me, _weighed, _depth, _rank, _news_tick
     cdef double _wave_s, _busy_share, _recent_until_s, _share, _outranked_until_s
     cdef bint _is_busy
     cdef long long[4] _parents, _depths
@@ -17,6 +17,7 @@ cdef class Waves:
     cpdef long long parent(self, long long turn)
     @cython.locals(latest=cython.longlong, number=cython.longlong)
     cpdef on_frame(self, long long sender, long long sent_number, long long depth, double sent_s)
+    cpdef long long weight_of(self, long long records)
     cpdef on_news(self, double logical_now_s)
     cpdef on_tick(self, double logical_now_s)
     cdef bint _may_be_root(self, double logical_now_s)

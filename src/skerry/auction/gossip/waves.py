@@ -25,6 +25,7 @@ from skerry.model.node_names import NOBODY, NodeId
 
 _RECENT_S = 0.8
 """A wave shows the way for so long after its tick."""
+_WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
 """The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
@@ -40,7 +41,7 @@ class Waves:
         """Of the latest wave that this node knows of."""
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
-        self._me = me
+        self._me, self._weighed = me, 0
         self._wave_s, self._busy_share = config.wave_s, config.busy_share
         self._depth, self._recent_until_s = NO_DEPTH, -inf
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
@@ -78,6 +79,13 @@ class Waves:
         if number == self.number and depth <= self._depth:
             self._depth = min(self._depth, depth + 1)
             self._note_parent(sender, depth)
+
+    def weight_of(self, records: int) -> int:
+        """How much a frame's new records add to a rush. The first batch of each wave counts for little."""
+        if records <= _WAVE_WEIGHT or self._weighed == self.number:
+            return records
+        self._weighed = self.number
+        return _WAVE_WEIGHT
 
     def on_news(self, logical_now_s: float) -> None:
         """The node has learnt or written a record."""
