@@ -162,17 +162,20 @@ def test_a_record_that_dies_with_the_root_is_flooded_by_its_writer_and_another_r
     assert busy.depths().count(0) == 1 and busy.depths().count(NO_DEPTH) == 1
 
 
-def test_a_node_that_has_missed_a_wave_is_pushed_its_records_without_a_summary(busy: Line) -> None:
-    busy.rig.run(0.3)
+def test_a_node_that_has_missed_a_wave_says_so_and_is_pushed_its_records(busy: Line) -> None:
+    digest = busy.gossip(EAST)._store.digest
+    while busy.gossip(EAST)._store.digest == digest:
+        busy.write(WEST)
+        busy.rig.run(0.02)
     busy.cut, record = {(6, EAST), (7, EAST)}, busy.write(WEST)
     while 7 in busy.lacking(record):
         busy.rig.run(TICK_S)
-    busy.rig.run(0.03)
-    for node in (6, 7):
-        busy.gossip(node)._queue.repeating.clear()  # or it would ride on their beacons
+    busy.rig.run(0.02)
+    for node in (6, 7, EAST):  # no beacon is to come by chance
+        busy.gossip(node)._beacon_s = busy.gossip(node)._early_beacon_s = busy.now_s(node) + 1
     busy.cut, answered = set(), busy.rig.counts["gossip_summary_answered"]
-    busy.gossip(EAST)._beacon_s = busy.gossip(EAST)._early_beacon_s = busy.rig.members[EAST].wake = 0.0
-    busy.rig.run(0.03)
+    assert busy.lacking(record) == [EAST]
+    busy.rig.run(0.08)
     assert not busy.lacking(record) and busy.rig.counts["gossip_summary_answered"] == answered
 
 

@@ -13,7 +13,9 @@ class GossipConfig:
     wave_beacon_s: float = 0.33
     """The time between a node's beacons while there are waves."""
     wave_copies: int = 2
-    """A node beside a weak link sends a wave's frame this many times at once, in the place of repeats."""
+    """A call is sent this many times at once, and so is a wave's frame beside a weak link."""
+    wave_missed_s: float = 0.04
+    """A node whose next wave is this late sends a beacon, so that a neighbour pushes what it lacks."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 3
