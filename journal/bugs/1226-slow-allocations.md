@@ -1,6 +1,6 @@
 # 1226. Allocations take over a second, and real runs agree late
 
-This bug is open.
+The burst is fixed. What the real runs showed is a shortage of processors, which is bug 730.
 
 ## How it shows
 A reader of the journal collected its cases ([331](../331-season-and-stations-in-real-time.md), [251](../251-backlogs-take-turns.md)). Real runs of season.toml and sorter.toml have broken promises 3 and 4.
@@ -13,5 +13,11 @@ It delays no pickup, since a robot in a berth is loaded whether or not the parce
 
 The real runs are not traced. [Three later ones on a quiet host](../1702-the-scenarios-after-the-fixes.md) kept every promise. A simulated sorter showed [bug 1701](1701-two-restarted-robots-agree-too-soon.md).
 
+## Fix
+The pace is meant for what piles up while a fleet's clocks meet. It now ends for each station as soon as that has listed all its parcels, and no longer at a fixed time.
+
 ## Test
-`test_a_frozen_fleet_of_600_allocates_a_burst_within_a_second` is expected to fail for a burst at 8 s.
+`test_a_frozen_fleet_of_600_allocates_a_burst_within_a_second` now passes for a burst at 8 s too. `test_a_station_at_which_nothing_piled_up_lists_a_burst_at_once_just_after_the_start` is the quick story.
+
+## Cost
+None was seen. A parcel that comes before the clocks have had their time to meet still waits for that, which is bug 65's rule.

@@ -85,6 +85,14 @@ def test_a_burst_begins_no_waves() -> None:
     assert set(line.depths()) == {NO_DEPTH}
 
 
+def test_on_a_large_site_waves_begin_sooner() -> None:
+    def news_until_root(robots: int) -> int:
+        waves = Waves(INDUCT, CORRIDOR, robots, GossipConfig())
+        return next(tick for tick in count() if waves.on_news(10_000 + tick / 5) or waves.tick_s < 1e9)
+
+    assert news_until_root(3300) <= 5 < 20 <= news_until_root(600) == news_until_root(1100)
+
+
 def test_a_node_learns_twenty_records_a_second_in_five_steps(busy: Line) -> None:
     digests = set()
     for _ in range(40):
@@ -122,15 +130,19 @@ def test_a_robot_near_the_dock_learns_before_the_wave_that_it_has_got_a_parcel(b
     assert [node for node in LINE if busy.rig.view(node)] == [WEST, 0] and len(busy.digests()) == 1
 
 
-def test_in_a_rush_a_record_waits_for_no_wave(busy: Line) -> None:
-    busy.rig.run(0.35)
-    for _ in range(2):  # the first could be a wave
-        for _ in range(15):
-            busy.write(WEST)
-        busy.rig.run(0.02)
-    busy.rig.run(0.06)
-    record = busy.write(EAST)
-    assert busy.gossip(EAST)._store.shown_for(record) == record and NO_DEPTH not in busy.depths()
+def test_a_wave_is_no_rush_but_a_flood_of_the_same_size_is(busy: Line) -> None:
+    def rushes_after(floods: int) -> bool:
+        busy.rig.run(0.5)
+        for _ in range(floods):
+            for _ in range(12):
+                busy.write(MIDDLE)
+            busy.rig.run(TICK_S)
+            busy.gossip(MIDDLE).merge(busy.gossip(MIDDLE)._inward.release(), busy.now_s(MIDDLE), relay=True)
+            busy.rig.members[MIDDLE].wake = 0.0
+            busy.rig.run(0.03)
+        return busy.gossip(4)._naps.in_rush(busy.now_s(4))
+
+    assert not rushes_after(1) and rushes_after(3)
 
 
 def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
@@ -220,7 +232,7 @@ def test_any_change_of_a_hidden_record_leaves_the_digest_that_of_what_is_held() 
 
 
 def test_parents_are_the_least_deep_neighbours_of_the_latest_wave() -> None:
-    waves, now_s = Waves(0, CORRIDOR, GossipConfig()), 10_000.1
+    waves, now_s = Waves(0, CORRIDOR, 9, GossipConfig()), 10_000.1
     number = 50_000 << 16 & 0xFFFFFF
     waves.on_frame(9, number - (1 << 16), 0, now_s)
     for sender, depth in ((1, 5), (2, 4), (3, 4), (4, 6), (2, 4)):

@@ -29,6 +29,8 @@ _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
 """The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
+_LARGE_FLEET = 1200
+"""A larger fleet counts as busy that much sooner, since a few seconds of floods would cost it too much."""
 _CALM_SHARE = 0.75
 """A site stays busy until the share has fallen to this part of what made it so."""
 _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
@@ -36,13 +38,14 @@ _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
 
 
 class Waves:
-    def __init__(self, me: NodeId, floor: Floor, config: GossipConfig) -> None:
+    def __init__(self, me: NodeId, floor: Floor, robots: int, config: GossipConfig) -> None:
         self.number = 0
         """Of the latest wave that this node knows of."""
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
         self._me, self._weighed = me, 0
-        self._wave_s, self._busy_share = config.wave_s, config.busy_share
+        self._wave_s = config.wave_s
+        self._busy_share = config.busy_share * _LARGE_FLEET / max(_LARGE_FLEET, robots)
         self._depth, self._recent_until_s = NO_DEPTH, -inf
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
         """The least deep first."""
