@@ -1,6 +1,6 @@
 # 1226. Allocations take over a second, and real runs agree late
 
-The burst is fixed. What the real runs showed is a shortage of processors, which is bug 730.
+The burst is fixed. The real runs on a host that was short of processors are still not traced.
 
 ## How it shows
 A reader of the journal collected its cases ([331](../331-season-and-stations-in-real-time.md), [251](../251-backlogs-take-turns.md)). Real runs of season.toml and sorter.toml have broken promises 3 and 4.
