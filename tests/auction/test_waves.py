@@ -1,6 +1,7 @@
 """On a busy site news goes to one station and comes back in waves, and no fault on the way loses any."""
 
 from itertools import count
+from math import inf
 from random import Random
 
 import pytest
@@ -85,12 +86,18 @@ def test_a_burst_begins_no_waves() -> None:
     assert set(line.depths()) == {NO_DEPTH}
 
 
-def test_on_a_large_site_waves_begin_sooner() -> None:
-    def news_until_root(robots: int) -> int:
-        waves = Waves(INDUCT, CORRIDOR, robots, GossipConfig())
-        return next(tick for tick in count() if waves.on_news(10_000 + tick / 5) or waves.tick_s < 1e9)
+def ticks_until_root(robots: int, *, in_rush: bool) -> int | None:
+    waves = Waves(INDUCT, CORRIDOR, robots, GossipConfig())
+    for tick in range(200):
+        waves.on_news(in_rush, 10_000 + tick / 5)
+        if waves.tick_s < inf:
+            return tick
+    return None
 
-    assert news_until_root(3300) <= 5 < 20 <= news_until_root(600) == news_until_root(1100)
+
+def test_a_storm_begins_no_waves_but_a_large_fleet_has_them_at_once() -> None:
+    assert ticks_until_root(1100, in_rush=True) is None and 20 <= ticks_until_root(1100, in_rush=False) <= 25
+    assert ticks_until_root(3300, in_rush=True) <= 5
 
 
 def test_a_node_learns_twenty_records_a_second_in_five_steps(busy: Line) -> None:

@@ -9,7 +9,7 @@ cdef class Waves:
     cdef readonly double tick_s
     cdef long long _me, _weighed, _depth, _rank, _news_tick
     cdef double _wave_s, _busy_share, _recent_until_s, _share, _outranked_until_s
-    cdef bint _is_busy
+    cdef bint _is_busy, _is_large
     cdef long long[4] _parents, _depths
 
     cpdef long long depth(self, double logical_now_s)
@@ -18,7 +18,7 @@ cdef class Waves:
     @cython.locals(latest=cython.longlong, number=cython.longlong)
     cpdef on_frame(self, long long sender, long long sent_number, long long depth, double sent_s)
     cpdef long long weight_of(self, long long records)
-    cpdef on_news(self, double logical_now_s)
+    cpdef on_news(self, bint in_rush, double logical_now_s)
     cpdef on_tick(self, double logical_now_s)
     cdef bint _may_be_root(self, double logical_now_s)
     cdef double _share_at(self, long long tick)

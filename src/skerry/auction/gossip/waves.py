@@ -44,7 +44,7 @@ class Waves:
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
         self._me, self._weighed = me, 0
-        self._wave_s = config.wave_s
+        self._wave_s, self._is_large = config.wave_s, robots > _LARGE_FLEET
         self._busy_share = config.busy_share * _LARGE_FLEET / max(_LARGE_FLEET, robots)
         self._depth, self._recent_until_s = NO_DEPTH, -inf
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
@@ -90,8 +90,11 @@ class Waves:
         self._weighed = self.number
         return _WAVE_WEIGHT
 
-    def on_news(self, logical_now_s: float) -> None:
-        """The node has learnt or written a record."""
+    def on_news(self, in_rush: bool, logical_now_s: float) -> None:
+        """The node has learnt or written a record. A storm of bids wakes every node with or without waves, and
+        is over sooner without. But a large fleet is in a rush whenever it has no waves."""
+        if in_rush and not self._is_large:
+            return
         if self._rank >= 0 and (tick := self._tick_at(logical_now_s)) > self._news_tick:
             self._share, self._news_tick = self._share_at(tick) + _BUSY_GAIN, tick
             if self.tick_s == inf and self._may_be_root(logical_now_s):
