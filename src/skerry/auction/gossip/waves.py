@@ -91,8 +91,8 @@ class Waves:
         return _WAVE_WEIGHT
 
     def on_news(self, in_rush: bool, logical_now_s: float) -> None:
-        """The node has learnt or written a record. A storm of bids wakes every node with or without waves, and
-        is over sooner without. But a large fleet is in a rush whenever it has no waves."""
+        """The node has learnt or written a record. A storm of bids wakes every node with or without waves,
+        and is over sooner without. But a large fleet is in a rush whenever it has no waves."""
         if in_rush and not self._is_large:
             return
         if self._rank >= 0 and (tick := self._tick_at(logical_now_s)) > self._news_tick:
