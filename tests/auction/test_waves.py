@@ -1,6 +1,7 @@
 """On a busy site news goes to one station and comes back in waves, and no fault on the way loses any."""
 
 from itertools import count
+from math import inf
 from random import Random
 
 import pytest
@@ -85,6 +86,20 @@ def test_a_burst_begins_no_waves() -> None:
     assert set(line.depths()) == {NO_DEPTH}
 
 
+def ticks_until_root(robots: int, *, in_rush: bool) -> int | None:
+    waves = Waves(INDUCT, CORRIDOR, robots, GossipConfig())
+    for tick in range(200):
+        waves.on_news(in_rush, 10_000 + tick / 5)
+        if waves.tick_s < inf:
+            return tick
+    return None
+
+
+def test_a_storm_begins_no_waves_but_a_large_fleet_has_them_at_once() -> None:
+    assert ticks_until_root(1100, in_rush=True) is None and 20 <= ticks_until_root(1100, in_rush=False) <= 25
+    assert ticks_until_root(3300, in_rush=True) <= 5
+
+
 def test_a_node_learns_twenty_records_a_second_in_five_steps(busy: Line) -> None:
     digests = set()
     for _ in range(40):
@@ -122,6 +137,21 @@ def test_a_robot_near_the_dock_learns_before_the_wave_that_it_has_got_a_parcel(b
     assert [node for node in LINE if busy.rig.view(node)] == [WEST, 0] and len(busy.digests()) == 1
 
 
+def test_a_wave_is_no_rush_but_a_flood_of_the_same_size_is(busy: Line) -> None:
+    def rushes_after(floods: int) -> bool:
+        busy.rig.run(0.5)
+        for _ in range(floods):
+            for _ in range(12):
+                busy.write(MIDDLE)
+            busy.rig.run(TICK_S)
+            busy.gossip(MIDDLE).merge(busy.gossip(MIDDLE)._inward.release(), busy.now_s(MIDDLE), relay=True)
+            busy.rig.members[MIDDLE].wake = 0.0
+            busy.rig.run(0.03)
+        return busy.gossip(4)._naps.in_rush(busy.now_s(4))
+
+    assert not rushes_after(1) and rushes_after(3)
+
+
 def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
     busy.rig.members[1].running = False
     record = busy.write(WEST)
@@ -151,17 +181,20 @@ def test_a_record_that_dies_with_the_root_is_flooded_by_its_writer_and_another_r
     assert busy.depths().count(0) == 1 and busy.depths().count(NO_DEPTH) == 1
 
 
-def test_a_node_that_has_missed_a_wave_is_pushed_its_records_without_a_summary(busy: Line) -> None:
-    busy.rig.run(0.3)
+def test_a_node_that_has_missed_a_wave_says_so_and_is_pushed_its_records(busy: Line) -> None:
+    digest = busy.gossip(EAST)._store.digest
+    while busy.gossip(EAST)._store.digest == digest:
+        busy.write(WEST)
+        busy.rig.run(0.02)
     busy.cut, record = {(6, EAST), (7, EAST)}, busy.write(WEST)
     while 7 in busy.lacking(record):
         busy.rig.run(TICK_S)
-    busy.rig.run(0.03)
-    for node in (6, 7):
-        busy.gossip(node)._queue.repeating.clear()  # or it would ride on their beacons
+    busy.rig.run(0.02)
+    for node in (6, 7, EAST):  # no beacon is to come by chance
+        busy.gossip(node)._beacon_s = busy.gossip(node)._early_beacon_s = busy.now_s(node) + 1
     busy.cut, answered = set(), busy.rig.counts["gossip_summary_answered"]
-    busy.gossip(EAST)._beacon_s = busy.gossip(EAST)._early_beacon_s = busy.rig.members[EAST].wake = 0.0
-    busy.rig.run(0.03)
+    assert busy.lacking(record) == [EAST]
+    busy.rig.run(0.08)
     assert not busy.lacking(record) and busy.rig.counts["gossip_summary_answered"] == answered
 
 
@@ -206,7 +239,7 @@ def test_any_change_of_a_hidden_record_leaves_the_digest_that_of_what_is_held() 
 
 
 def test_parents_are_the_least_deep_neighbours_of_the_latest_wave() -> None:
-    waves, now_s = Waves(0, CORRIDOR, GossipConfig()), 10_000.1
+    waves, now_s = Waves(0, CORRIDOR, 9, GossipConfig()), 10_000.1
     number = 50_000 << 16 & 0xFFFFFF
     waves.on_frame(9, number - (1 << 16), 0, now_s)
     for sender, depth in ((1, 5), (2, 4), (3, 4), (4, 6), (2, 4)):
