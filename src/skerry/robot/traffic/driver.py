@@ -33,6 +33,7 @@ _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
 _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
 _SHUT_IN_S = 30.0  # of getting nowhere, after which a robot that leaves a jam may drive against a lane
+_SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
@@ -109,6 +110,16 @@ class Driver:
     def hold_ups(self) -> int:
         """On how many cells robots have been in its way, since it last got anywhere."""
         return sum(at >= self.trail.since for at in self._stopped_at.values())
+
+    @property
+    def stuck_since(self) -> float:
+        """Since when it has got nowhere. A vehicle that creeps, or has a low top speed, may take long to get
+        anywhere with nobody in its way, so for it the count begins shortly before its first hold-up."""
+        since = self.trail.since
+        if not self.road_map.is_blind and self.state.speed_m_s >= _SLOW_M_S:
+            return since
+        held_up_at = min((at for at in self._stopped_at.values() if at >= since), default=inf)
+        return max(since, min(held_up_at - _USUAL_DRIVE_S, since + _SLOWEST_DRIVE_S))
 
     @property
     def at(self) -> int:

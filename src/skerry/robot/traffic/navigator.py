@@ -268,7 +268,7 @@ class TrafficNavigator:
             return None
         blocked_s = driver.pace.leg_s * (_BLOCKED_LEGS_IF_RESTING if isinstance(top, Rest) else _BLOCKED_LEGS)
         patience_s = self._jitter * _patience_s(driver, top)
-        stuck_since = max(driver.trail.since, self._in_line_at)
+        stuck_since = max(driver.stuck_since, self._in_line_at)
         if not driver.is_past(max(stuck_since + patience_s, driver.blocked_at + blocked_s)):
             return None
         self._context.recorder.count("robot_left_a_jam")
@@ -282,12 +282,16 @@ class TrafficNavigator:
 
 
 def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
-    if isinstance(manoeuvre, Visit) and manoeuvre.is_short_of_its_line:
-        if not manoeuvre.turns.awaited or driver.road_map.is_near_a_bottleneck[driver.here]:
-            return _AT_A_BUSY_STATION_S
+    is_busy = driver.road_map.is_near_a_bottleneck[driver.here]
+    if (
+        isinstance(manoeuvre, Visit)
+        and manoeuvre.is_short_of_its_line
+        and (is_busy or not manoeuvre.turns.awaited)
+    ):
+        return _AT_A_BUSY_STATION_S
     return _IN_A_CROWD_S if driver.hold_ups >= _A_CROWD else _PATIENCE_S
 
 
 def _dithers(driver: Driver) -> bool:
     """Short rests, meetings, or a job that changes again and again, can keep a robot near one spot."""
-    return driver.now > driver.trail.since + _DITHERING_S
+    return driver.now > driver.stuck_since + _DITHERING_S
