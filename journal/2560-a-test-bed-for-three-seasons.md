@@ -34,7 +34,7 @@ In `benchmarks/emulator.py`, a flood's hop takes 3.9 ms against `sim`'s 3.2, whi
 ## The world server
 - **Links** have a process of their own, and a witness of several machines has a second.
 - **A station keeps a sensor's reading** until the world server counts a move of one of its parcels. In 30 s of season.toml, 59,600 of 60,400 calls were such readings.
-- **Reports and calls were not dealt out by robot.** Each report reads the holds, the batteries and the lifts, so further processes could only have encoded and sent them, which is about a quarter of the work. The world server takes 0.5 to 0.6 cores at this size. Vehicles with scanners were not measured.
+- **Reports and calls were not dealt out by robot.** Each report reads the holds, the batteries and the lifts, so further processes could only have encoded and sent them, which is about a quarter of the work. The world server takes 0.5 to 0.6 cores at this size. **With scanners it needs 1.24 cores and the air 1.26,** so a fleet of those still needs both to be split or made cheaper.
 
 ## The models
 A heap of numbers replaced `heapq`'s tuples, square roots and batteries are compiled, and the innermost loops check no bounds. The histories of 24 fuzz seeds and of 12 s of season.toml stayed the same.
@@ -69,5 +69,15 @@ Those cores are 5 to 23% too low, since the script then counted the time that it
 
 **At full speed three seasons fill the machine from second 0, and had not recovered after 90 s.** At half speed the first 20 s took about 33 cores, and the next 20 s about 26. So the start is the peak, but what follows does not fit either.
 A robot that is late does not get cheaper. With robots waiting for a core 63% of the time, the fleet still sent 45,000 frames a second.
+
+Three more runs had 6047fc13 with the gossip of 9be24abc, and a script that counts rightly. The host was busy: in the first two, the machine's processors waited 510 s for it, against 13 to 160 s above.
+
+| scenario, seed | seconds | cores: robots; induct stations; test bed | result |
+| --- | --- | --- | --- |
+| three-seasons, 256004 | 66 | 8.1; 14.4; 2.4 | **It stopped saving:** 193 tasks were saved, and 790 refused. Every induct station had a thread that waited for the disk. |
+| six-halls, 256005 | 101 | 6.7; 16.7; 2.1 | **It stopped saving too:** 560 were saved, and 1,206 refused. Our time limit ended it before it was judged. |
+| three-seasons with scanners, 256006, at half speed | 24 | 34.9; 8.3; 5.7 | Promise 4 broke, and allocation p99 was 2.4 s. No vehicles touched. The radios sent 107,000 frames a second. |
+
+So we guessed wrongly that records in memory would end the stop. They take only one load off the disk.
 
 Three seasons took about a minute to start, 71 GB, and a minute to drain for 15 s and be judged.
