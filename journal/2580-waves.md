@@ -48,6 +48,7 @@ Half of the nodes have a record after 0.25 s, and 99% after 0.31 s. The rest of 
   On a third of the hall, with 400 robots, that took bids from 7.9 a second to 2.1, against 1.0 without waves. Claims kept rose from 84% to 92%, against 94%.
 - **Falling back to a flood whenever a record reached a node for the second time** flooded one record in ten. A lost acknowledgement forks a path, and forks meet. Only a record that a node's own parent hands back is flooded now.
 - **Waves in a storm gain 11% of the steps, and slow a merge.** In moving-storm.toml cut to 50 s, with a split of 18 s, merges took 2.7 and 1.6 s with waves, and 1.6 and 1.2 s without. So periods with a rush don't make a site busy.
+- **One threshold for every site** began waves in a hall of 600 robots too, whose allocation p99 would then more than double (0.18 to 0.47 s on the third of a hall). Such a site has processors to spare, so the threshold now counts the robots that news wakes.
 - **Writers that flood while they are in a rush** would have done as much. But a large site without waves is always in a rush, and would never have left it.
 
 ## What is left

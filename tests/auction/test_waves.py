@@ -24,7 +24,8 @@ class Line:
     """Each node hears only the next two on either side. The outer stations write records."""
 
     def __init__(self, **options: object) -> None:
-        self.rig = rig = Rig(floor=THREE_BELTS, **options)
+        self.rig = rig = Rig(floor=THREE_BELTS, busy_robots=0.7 * 8, **options)
+        rig.robots.update(range(8))
         self.cut: set[tuple[int, int]] = set()
         rig.hears = lambda a, b: abs(LINE.index(a) - LINE.index(b)) <= 2 and (a, b) not in self.cut
         for place, node in enumerate(LINE):
@@ -95,8 +96,9 @@ def ticks_until_root(robots: int, *, in_rush: bool) -> int | None:
     return None
 
 
-def test_a_storm_begins_no_waves_but_a_large_fleet_has_them_at_once() -> None:
-    assert ticks_until_root(1100, in_rush=True) is None and 20 <= ticks_until_root(1100, in_rush=False) <= 25
+def test_a_small_fleet_and_a_storm_have_no_waves_but_a_large_fleet_has_them_at_once() -> None:
+    assert ticks_until_root(600, in_rush=False) is None
+    assert ticks_until_root(1100, in_rush=True) is None and 15 <= ticks_until_root(1100, in_rush=False) <= 25
     assert ticks_until_root(3300, in_rush=True) <= 5
 
 

@@ -8,8 +8,9 @@ class GossipConfig:
     beacon_s: float = 0.25
     wave_s: float = 0.2
     """The time between two waves."""
-    busy_share: float = 0.7
-    """News travels in waves once this share of such periods has had some, over the last few seconds."""
+    busy_robots: float = 700.0
+    """Waves begin once news wakes this many robots in an average period: the fleet's size, times the share of
+    recent periods that had news. A smaller fleet never has waves, since it can afford the quicker floods."""
     wave_beacon_s: float = 0.33
     """The time between a node's beacons while there are waves."""
     wave_copies: int = 2

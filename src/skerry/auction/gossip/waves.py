@@ -29,8 +29,7 @@ _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
 """The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
-_LARGE_FLEET = 1200
-"""A larger fleet counts as busy that much sooner, since a few seconds of floods would cost it too much."""
+_LARGE_FLEET = 2000
 _CALM_SHARE = 0.75
 """A site stays busy until the share has fallen to this part of what made it so."""
 _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
@@ -45,7 +44,7 @@ class Waves:
         """When this node, as the root, is to begin the next wave."""
         self._me, self._weighed = me, 0
         self._wave_s, self._is_large = config.wave_s, robots > _LARGE_FLEET
-        self._busy_share = config.busy_share * _LARGE_FLEET / max(_LARGE_FLEET, robots)
+        self._busy_share = config.busy_robots / max(1, robots)
         self._depth, self._recent_until_s = NO_DEPTH, -inf
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
         """The least deep first."""
