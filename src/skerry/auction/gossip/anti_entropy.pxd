@@ -19,7 +19,7 @@ cdef class AntiEntropy:
     cdef Neighbours _neighbours
     cdef Naps _naps
     cdef Py_ssize_t _latest
-    cdef list _changed_keys
+    cdef readonly list _changed_keys
     cdef double _pushed_s
     cdef long long[4] _senders
     cdef double[4] _heard_s
