@@ -70,7 +70,7 @@ Those cores are 5 to 23% too low, since the script then counted the time that it
 **At full speed three seasons fill the machine from second 0, and had not recovered after 90 s.** At half speed the first 20 s took about 33 cores, and the next 20 s about 26. So the start is the peak, but what follows does not fit either.
 A robot that is late does not get cheaper. With robots waiting for a core 63% of the time, the fleet still sent 45,000 frames a second.
 
-Three more runs had 6047fc13 with the gossip of 9be24abc, and a script that counts rightly. The host was busy: in the first two, the machine's processors waited 510 s for it, against 13 to 160 s above.
+Three more runs had 6047fc13 with the gossip of 4e07871e, and a script that counts rightly. The host was busy: in the first two, the machine's processors waited 510 s for it, against 13 to 160 s above.
 
 | scenario, seed | seconds | cores: robots; induct stations; test bed | result |
 | --- | --- | --- | --- |
@@ -78,6 +78,9 @@ Three more runs had 6047fc13 with the gossip of 9be24abc, and a script that coun
 | six-halls, 256005 | 101 | 6.7; 16.7; 2.1 | **It stopped saving too:** 560 were saved, and 1,206 refused. Our time limit ended it before it was judged. |
 | three-seasons with scanners, 256006, at half speed | 24 | 34.9; 8.3; 5.7 | Promise 4 broke, and allocation p99 was 2.4 s. No vehicles touched. The radios sent 107,000 frames a second. |
 
-So we guessed wrongly that records in memory would end the stop. They take only one load off the disk.
+A last run of three seasons had 2df4b91c and seed 256007, for 56 s, on a host that made it wait 716 s. It saved 1,079 tasks and refused 3, and no thread waited long for the disk. So a shortage of processors does not always bring the stop.
+It allocated no parcel, and broke promises 3, 4 and 5. The test bed took 2.4 cores. The emulator's lag p99 was 87 ms, and it lost frames in two spans of 10 s.
+
+We had guessed wrongly that records in memory would end the stop. They take only one load off the disk.
 
 Three seasons took about a minute to start, 71 GB, and a minute to drain for 15 s and be judged.

@@ -16,6 +16,6 @@ A large run on one machine keeps its history and its undo logs in memory until i
 The history takes memory. A run that is killed with SIGKILL leaves it there until the next run in the same folder.
 
 ## What is still open
-A fleet that needs more processors than it has agrees late, and does not recover while the load lasts. On a quiet host it went on saving. On a busy one, three-seasons.toml and six-halls.toml both stopped saving, though their histories were in memory, and nearly every induct station waited for the disk. We have not traced why.
+A fleet that needs more processors than it has agrees late, and does not recover while the load lasts. On a quiet host it went on saving. On a busy one, three-seasons.toml and six-halls.toml both stopped saving, though their histories were in memory, and nearly every induct station waited for the disk. Another run on a busy host went on saving. We have not traced why.
 
 `tests/process/test_few_processors.py` has the marked test. In one run after this change, a hall refused no task on two cores, and still failed on one.
