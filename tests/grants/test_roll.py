@@ -76,6 +76,16 @@ def test_a_robot_may_be_granted_only_once_three_keepers_have_stored_it():
     assert site.ask(7)
 
 
+def test_a_listing_counts_under_new_keepers_only_once_those_have_stored_it():
+    site = Site()
+    assert site.ask(7)
+    site.cut_off = {102, 103}
+    site.roll.on_plan(range(101, 104))
+    assert not site.ask(7)
+    site.cut_off = set()
+    assert site.ask(7)
+
+
 def test_a_roll_outlives_a_power_cut_with_two_lost_disks_and_needs_all_keepers_then():
     site = Site()
     site.cut_off = {103, 104}

@@ -27,7 +27,8 @@ class Ownership:
         self._called_since = self._complain_at = -inf
 
     def on_plan(self, terms: Terms) -> None:
-        self._duties, self._roll.keepers = self._duties_under(terms), terms.keepers
+        self._duties = self._duties_under(terms)
+        self._roll.on_plan(terms.keepers)
         if self.owner:
             self.owner.on_plan(self._duties)
 

@@ -60,6 +60,11 @@ class Roll:
     def __contains__(self, robot: object) -> bool:
         return isinstance(robot, int) and self._listed.get(robot, inf) <= self._stored_serial
 
+    def on_plan(self, keepers: Sequence[NodeId]) -> None:
+        """New keepers have to store every listing before it counts again."""
+        if keepers != self.keepers:
+            self.keepers, self._kept, self._stored_serial = keepers, {}, 0
+
     def overhear(self, report: Report, now: float) -> None:
         """A robot that asks some owner is listed with the next one that asks this owner, to save a write."""
         if self.inherited is not None:
