@@ -32,6 +32,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
 - [360](360-crowds-anywhere.md) A crowd is known by what a robot meets.
 - [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
+- [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -108,6 +109,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2240](2240-grants-at-crossings.md) Grants at crossings: a protocol that rests on no timeout and no disk.
 - [2241](2241-excusing-silent-robots.md) Licences, which excuse silent robots from an owner's roll call.
 - [2242](2242-the-safe-speeds.md) The safe speeds of vehicles that have only a scanner.
+- [2520](2520-lanes-and-lights.md) Strict lanes, and lights by the clock at passages that are used both ways.
 - [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
 - [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
 - [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
