@@ -59,7 +59,7 @@ class SiteOfCrossings:
         """The requests for which this robot believes that it has a grant."""
         if (node := self.node(robot)) is None:
             return []
-        passages = node._vehicle._chassis.pilot._holder._passages.values()
+        passages = node._vehicle._chassis.pilot._base.holder._passages.values()
         return [passage for passage in passages if passage.ask and passage.stage.name != "ASKED"]
 
     def await_a_holder(self):

@@ -44,13 +44,13 @@ def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
     pilots = [site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)]
 
     def held_up():
-        return [pilot for pilot in pilots if pilot._is_held_up and pilot._holder._passages]
+        return [pilot for pilot in pilots if pilot._standstills.is_held_up and pilot._base.holder._passages]
 
     assert site.run(60, held_up)
     pilot = held_up()[0]
     pilot.follow = lambda route: None  # its navigator knows no other way
-    pilot._holder.on_call(Call(site.terms.plan, CALLER, 1))
-    assert pilot._holder.delays_a_call and site.run(2.5, lambda: not pilot._holder.delays_a_call)
+    pilot._base.holder.on_call(Call(site.terms.plan, CALLER, 1))
+    assert pilot._base.holder.delays_a_call and site.run(2.5, lambda: not pilot._base.holder.delays_a_call)
 
 
 def test_an_eject_stations_radio_joins_no_groups():
