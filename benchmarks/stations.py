@@ -31,6 +31,7 @@ import psutil
 
 SKERRY = [sys.executable, "-m", "skerry"]
 INDUCTS = [f"induct-{number}" for number in range(6)]
+EJECTS = [f"eject-{number}" for number in range(3)]  # no ledger serves without its keepers
 MAP = "type octile\nheight 3\nwidth 12\nmap\nE.E.E.E.E.E.\n............\nS...S...S...\n"
 PEAK_PER_S = 1 / 12  # at each of Hallbrook's stations
 SLOW_SYNCS = """#define _GNU_SOURCE
@@ -188,7 +189,7 @@ class Site:
 
 async def slow(site: Site) -> None:
     site.allow_slow_syncs()
-    await site.start(*INDUCTS)
+    await site.start(*INDUCTS, *EJECTS)
     print(f"no delay: {await site.flat_out(4):.0f} tasks a second")
     for ms in (10, 50):
         site.set_sync(ms)
@@ -207,7 +208,7 @@ async def rows(site: Site) -> None:
         times = [now()] + [await site.ask(name, path) and now() for _ in range(21)]
         return f"{1000 * median(b - a for a, b in itertools.pairwise(times)):.1f}"
 
-    await site.start(*INDUCTS)
+    await site.start(*INDUCTS, *EJECTS)
     for count in (850, 17_500):
         await site.flat_out(900, count)
         paths = (
@@ -224,7 +225,7 @@ async def rows(site: Site) -> None:
 
 
 async def flood(site: Site) -> None:
-    await site.start(*INDUCTS, *(f"eject-{n}" for n in range(3)))
+    await site.start(*INDUCTS, *EJECTS)
     for clients in (1, 4, 40, 200):
         print(f"{clients} clients: {await site.keep_sending_batches(clients, 6)}", flush=True)
     await site.check("cancelled")
@@ -234,7 +235,7 @@ async def wear(site: Site) -> None:
     def written() -> int:
         return sum(psutil.Process(site.running[name].pid).io_counters().write_bytes for name in INDUCTS)
 
-    await site.start(*INDUCTS, *(f"eject-{n}" for n in range(3)), *(f"robot-{n}" for n in range(8)))
+    await site.start(*INDUCTS, *EJECTS, *(f"robot-{n}" for n in range(8)))
     before = written()
     await site.worst_of_the_others(PEAK_PER_S, asyncio.sleep(180), cancel=False)
     for name in INDUCTS:

@@ -1,9 +1,9 @@
 """An induct station's logic on asyncio, in the same thread as the routes of its API.
 
 It does for an induct station what `event_loop` does for the other nodes, and it also turns the station's
-callbacks into something that a request can await. All that arrives in one turn of the event loop is followed
-by one step, so twenty requests at once can share a write to the disk. A request takes several turns to be
-accepted, read and answered. So after a slow step the server has the loop to itself for that many.
+callbacks into something that a request can await. All requests of one turn of the event loop are followed by
+one step, so twenty at once can share a write to the disk. A request takes several turns to be accepted, read
+and answered. So after a slow step the server has the loop to itself for that many.
 
 A station whose alarms keep ringing late is short of processor time. Its polls, retries and radio would use
 all that it gets, and every message and request would wait behind them. So it then leaves some *slack*: a gap
@@ -17,6 +17,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
 from skerry.induct import InductNode
@@ -41,6 +42,7 @@ class AsyncStation:
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
         self._step_queued = False
+        self._threads = ThreadPoolExecutor(thread_name_prefix="disk")
         self._server_turns = 0  # still to come before the next step
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = self._wake_at = math.inf
@@ -82,13 +84,16 @@ class AsyncStation:
         """An `Offload`, to a thread."""
         loop = asyncio.get_running_loop()
 
-        def finish(result: asyncio.Future[str]) -> None:
+        def finish(result: Future[str]) -> None:
             done(result.result())
 
         if wait_s:
             loop.call_later(wait_s, self._guarded, self.offload, 0.0, work, done)
         else:
-            loop.run_in_executor(None, work).add_done_callback(partial(self._guarded, finish))
+            # `run_in_executor` would take one more turn of the event loop to give the result.
+            loop.set_default_executor(self._threads)  # so that the loop's end waits for the work
+            tell = partial(loop.call_soon_threadsafe, self._guarded, finish)
+            self._threads.submit(work).add_done_callback(tell)
 
     def every(self, period_s: float, action: Callable[[], None]) -> None:
         self._guarded(action)
@@ -106,7 +111,8 @@ class AsyncStation:
         for inbox, take in feeds:
             for item in inbox.drain():
                 take(item, self.clock())
-        self._queue_step()
+        if not self._step_queued:
+            self._step()
 
     def _listen(self) -> None:
         self._rest = None

@@ -25,6 +25,7 @@ from skerry.site_plan import LabelledDisk, PlanChanged
 from skerry.transfer.hardware import Conveyor
 
 _LAST_ANSWERS_S = 0.05
+_OBJECTS_A_COLLECTION = 10_000  # at Python's 700, most of what it walks belongs to requests under way
 
 
 def client_vouches(wire_host: str | None) -> bool:
@@ -92,6 +93,7 @@ class InductProcess:
             station, disk = self._assembly.induct(radio, dock, wire, conveyor, belt_file, offload)
             if wire_host is not None:  # the test bed's memory sampler can't see frozen objects
                 gc.freeze()
+            gc.set_threshold(_OBJECTS_A_COLLECTION)
             gc.enable()
             station.requests.client_vouches = partial(client_vouches, wire_host)
             station.requests.denials.client_name = CLIENT_TOKEN.get

@@ -44,6 +44,7 @@ class NodeKeyring:
                 f"Copy {name_of(me)}.key from the site's folder, or make one: `skerry keys new {name_of(me)}`"
             )
         self._secret = X25519PrivateKey.from_private_bytes(secret)
+        self._own_key = b""
 
     def radio_key(self) -> bytes:
         """Empty for an eject station or a mirror, which take no part in the strategy."""
@@ -71,7 +72,8 @@ class NodeKeyring:
         return key
 
     def own_key(self) -> bytes:
-        return _derive(self._secret.private_bytes_raw(), b"own")
+        self._own_key = self._own_key or _derive(self._secret.private_bytes_raw(), b"own")
+        return self._own_key
 
     def answer_key(self, public_key: bytes) -> bytes:
         return answer_key(self._secret, public_key)
