@@ -44,6 +44,7 @@ from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus
 from skerry.net.wire.messages import CarrierSeen, Wire
+from skerry.net.wire.replication import Replicate
 
 _SORTED_ANEW = 512  # tasks, which is quicker than to look for them among all
 _HEARTBEAT_S = 5.0
@@ -155,6 +156,12 @@ class HeldLedger:
     @property
     def has_work(self) -> bool:
         return self.ledger.has_changes or self._role_is_out_of_date()
+
+    def is_routine(self, sender: NodeId, message: Replicate) -> bool:
+        """Unless the message commits or changes a row of a primary, it concerns only this ledger."""
+        ledger = self.ledger
+        awaits_nothing = isinstance(self.role, Mirror) or ledger.header == ledger.committed_header
+        return awaits_nothing and ledger.is_routine(sender, message)
 
     def is_out_of_date(self, task: str) -> bool:
         return self._handover is not None and self._handover.is_out_of_date(task)
