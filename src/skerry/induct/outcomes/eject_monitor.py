@@ -5,6 +5,7 @@ summed over questions that went unanswered *while somebody else on the wire did 
 open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
 silence throughout which the ledger could commit decides an outcome, or a far longer sum of such silences.
 A station with no mirrors may hear nobody at all. Its caller says after how long it goes on without a witness.
+A question that still waits for this station's own disk has not been asked, so nothing is judged by it.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -13,6 +14,7 @@ from math import inf
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.write_behind import Action
 from skerry.net.wire.messages import Ping, Suspect, Wire
 
 _QUIET_S = 10.0  # between questions to a station that answers
@@ -31,6 +33,8 @@ ROUND_S = 20.0
 class _Watch:
     asked_at: float = -inf
     judge_at: float = inf  # while an answer is awaited
+    is_at_the_gate: bool = False  # the question waits for a sync
+    was_held_up: bool = False  # it still did at the last look
     missed: bool = False
     relayed: bool = False  # its last answer came by way of a mirror
     silent_s: float = 0.0
@@ -40,14 +44,25 @@ class _Watch:
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     summed_s: float = 0.0  # all those parts of it in which the ledger worked
 
+    def on_sent(self) -> None:
+        self.is_at_the_gate = False
+
 
 class EjectMonitor:
     """Asks eject stations whether they are there, and sums up their silences."""
 
-    def __init__(self, context: NodeContext, wire: Wire, ask: Callable[[NodeId, float], None]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        wire: Wire,
+        ask: Callable[[NodeId, float], None],
+        once_sent: Callable[[Action], None],
+    ) -> None:
+        """`once_sent` acts when all messages so far have left the station."""
         self._context = context
         self._wire = wire
         self._ask = ask
+        self._once_sent = once_sent
         self._watches: dict[NodeId, _Watch] = {}
         self._wire_heard_at = self._call_at = self._new_watch_at = -inf
 
@@ -146,6 +161,8 @@ class EjectMonitor:
             self._watches[eject], self._new_watch_at = _Watch(), now + _NEW_WATCH_GAP_S
         for eject, watch in list(self._watches.items()):
             watch.probe_only &= eject not in wanted
+            if now >= watch.judge_at and (watch.is_at_the_gate or watch.was_held_up):
+                watch.judge_at, watch.was_held_up = now + _ANSWER_S, watch.is_at_the_gate
             if now >= watch.judge_at:
                 if self._wire_heard_at < watch.asked_at and watch.unwitnessed_s < unwitnessed_max_s:
                     watch.unwitnessed_s += _URGENT_S if watch.missed and eject in wanted else 0.0
@@ -156,6 +173,9 @@ class EjectMonitor:
                     watch.watched_s = watch.watched_s + _URGENT_S if eject in wanted else 0.0
                     silent.append(eject)
                 watch.judge_at, watch.missed = inf, True
+            if watch.judge_at < inf:
+                wake = min(wake, watch.judge_at)
+                continue
             if now >= watch.asked_at + (_URGENT_S if watch.missed or eject in urgent else _QUIET_S):
                 if eject not in wanted and not (watch.missed or watch.probe_only):
                     del self._watches[eject]
@@ -163,6 +183,8 @@ class EjectMonitor:
                 watch.asked_at, watch.judge_at = now, now + _ANSWER_S
                 in_doubt |= watch.missed
                 self._ask(eject, now)
+                watch.is_at_the_gate, watch.was_held_up = True, False
+                self._once_sent(watch.on_sent)
             wake = min(wake, watch.judge_at, watch.asked_at + _URGENT_S if watch.missed else inf)
         if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
             if now >= self._call_at:

@@ -105,7 +105,7 @@ class OverdueTracker:
         self._open: dict[str, float] = {}  # each with when its row last changed
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
-        self.eject_monitor = EjectMonitor(context, wire, self._ask)
+        self.eject_monitor = EjectMonitor(context, wire, self._ask, ledger.once_synced)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
         self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends)
         self._trips, self._timers = self._leases.trips, self._leases.timers
