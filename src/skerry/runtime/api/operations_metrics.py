@@ -55,14 +55,17 @@ class OperationsMetrics:
 
     def count_outcomes(self) -> None:
         """Call it every `COUNT_EVERY_S`, or a task could be pruned before a page is asked for."""
-        epoch = self._backend.health().epoch if self._started_at is not None else 0
+        station, epoch = self._backend.station, None
+        inherited = station.requests.inherited()
         for _ in range(_BATCHES_A_PAGE):
-            for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
+            for outcome in station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
+                if self._started_at is not None and epoch is None:  # `health` is too dear for every second
+                    epoch = self._backend.health().epoch
                 if outcome.cursor >> EPOCH_SHIFT == epoch:  # it may have ended while the station was down
                     self._started_at = None
                 self._count_own(outcome.status)
-            for owner, held in self._backend.station.requests.inherited().items():
+            for owner, held in inherited.items():
                 for outcome in held.outcomes(self._inherited_cursors.get(owner, 0), PAGE_MAX):
                     self._inherited_cursors[owner] = outcome.cursor
                     if outcome.cursor >> EPOCH_SHIFT == held.ledger.header.epoch:  # else it was another's
