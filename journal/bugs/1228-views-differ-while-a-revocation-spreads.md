@@ -31,3 +31,6 @@ So a key that crossed each hop in one frame would do. But wrapped keys alone are
 Each node would have to hand the key to its neighbours itself, under a key for each pair, with a signed note by which they can check it. It would also have to run on a key that its stored plan lacks. That is a new protocol for secrets, and was not built either.
 
 Bug 721's test could be passed by itself, if a node with the new plan closed the removed station's listings for the others. But on a site such a removal is a revocation, so the others would not hear it.
+
+Another way was weighed, and not built. Nodes could keep the revoked key until a common logical time, a few seconds after the plan sets out, and all change it then. A spare bit of the heartbeat bitmap could carry that time.
+But a captured robot would be believed for those seconds too, and [the threat model](../../docs/threat-model.md) says that a node stops believing it as soon as the plan arrives.

@@ -155,16 +155,20 @@ def test_a_wave_is_no_rush_but_a_flood_of_the_same_size_is(busy: Line) -> None:
 
 
 def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
-    busy.rig.members[1].running = False
+    waves = busy.gossip(WEST)._waves
+    number = waves.number
+    while waves.number == number:  # the next wave would lay another way
+        busy.rig.run(TICK_S)
+    busy.rig.members[waves.parent(0)].running = False
     record = busy.write(WEST)
-    busy.work(0.45)
-    assert not busy.lacking(record)
+    busy.rig.run(0.12)
+    assert record in busy.gossip(MIDDLE)._inward._gathered
 
 
 def test_a_node_whose_parents_are_all_deaf_to_it_floods_the_record(busy: Line) -> None:
     busy.cut = {(1, 3), (1, 2), (0, 2)}
     record = busy.write(WEST)
-    busy.rig.run(0.5)
+    busy.work(0.45)
     assert not {0, 1} & set(busy.lacking(record))
 
 

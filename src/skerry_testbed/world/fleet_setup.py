@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.floors import guard
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import layout_of
 from skerry.floors.travel_times import TravelTimes
@@ -39,6 +40,8 @@ class FleetSetup:
         if scenario.scanner:
             SafeSpeeds.of(self.equipment).check(None if floor.tracks else floor.cell_m)
         TravelTimes(floor, self.equipment, for_a_robot=True).prepare()
+        for induct in floor.induct_ids if self.equipment.battery else ():  # or each robot would, at its start
+            guard.longest_errand_s(floor, self.equipment, 0.0, induct, 1.0)
         self.layout = layout_of(floor, self.equipment) if scenario.traffic else None
         """The bays and parking cells of solid robots."""
         if scenario.traffic:
