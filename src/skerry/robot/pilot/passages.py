@@ -10,8 +10,10 @@ from typing import NamedTuple
 from skerry.floors.floor import Cell
 from skerry.grants.beacons import Beacons
 from skerry.grants.messages import Call, Grant, Report, ThisPlan
+from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
 
+_REPEAT_S = 0.2
 _ANSWER_S = 0.8  # after this it creeps, and no longer waits for owners until one has answered
 _TURN_S = 1.5  # likewise, for a crossing that seems free while its owner says that another is passing
 
@@ -19,14 +21,16 @@ _TURN_S = 1.5  # likewise, for a crossing that seems free while its owner says t
 class _Request(NamedTuple):
     step: tuple[Cell, Cell]
     number: int
-    since: float
+    since: float  # when the step was first asked for
+    said_at: float
 
 
 class Passages:
-    def __init__(self, base: Base, beacons: Beacons) -> None:
+    def __init__(self, base: Base, beacons: Beacons, alarm: Alarm) -> None:
         self.has_news = False
         """For the next beacon."""
         self._base, self._holder, self._beacons = base, base.holder, beacons
+        self._alarm = alarm
         self._request: _Request | None = None
         self._in_line: int | None = None  # the request that an owner has last told to wait
         self._hears_owners = True
@@ -51,15 +55,23 @@ class Passages:
         self.has_news = False
         return self._holder.take_report()
 
-    def ask(self, now: float) -> None:
-        """For the next step, if that needs a grant. It withdraws a request for any other."""
-        limits, step = self._base.limits, self._base.next_step
-        if not self._asked():
-            self.withdraw()
-            if limits.step(*step).needs_a_grant:
-                number = self._holder.ask(step[1], limits.floor.ground.heading_after(*step))
-                if number is not None:
-                    self._request, self.has_news = _Request(step, number, now), True
+    def ask(self) -> None:
+        """For the next step, if that needs a grant. It withdraws a request for any other. One that has had
+        no answer is made anew, since only a new one is sent at once."""
+        limits, step, now = self._base.limits, self._base.next_step, self._alarm.now
+        if request := self._asked():
+            is_answered = request.number == self._in_line or self._holder.is_granted(request.number)
+            if is_answered or not self._hears_owners or now > request.since + _ANSWER_S:
+                return
+            if not self._alarm.is_past(request.said_at + _REPEAT_S):
+                return
+        self.withdraw()
+        if limits.step(*step).needs_a_grant:
+            number = self._holder.ask(step[1], limits.floor.ground.heading_after(*step))
+            if number is not None:
+                self._request = _Request(step, number, request.since if request else now, now)
+                self.has_news = True
+                self._alarm.is_past(now + _REPEAT_S if self._hears_owners else inf)
 
     def withdraw(self) -> None:
         if self._request:

@@ -37,7 +37,7 @@ class Pilot:
         self._context, self._beacons, self._alarm = context, beacons, Alarm()
         holder = Holder(context.me, beacons.terms.plan, context.random)
         self._base = Base(self._limits(), holder, context.equipment.turn_s)
-        self._passages = Passages(self._base, beacons)
+        self._passages = Passages(self._base, beacons, self._alarm)
         self._standstills = Standstills(context, self._base, self._passages, self._alarm)
         self._neighbours = Neighbours(context.me, beacons.heard)
         self._progress: Progress | None = None
@@ -112,7 +112,7 @@ class Pilot:
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf
         if spare_s < _ASKS_S and not standstills.barred_before:
-            self._passages.ask(now)
+            self._passages.ask()
         else:
             self._passages.withdraw()
         base.send()
@@ -189,7 +189,7 @@ class Pilot:
             if neighbours.come_sooner(one, origin, self._needs_since, now):
                 return False
         if not self._standstills.barred_before:
-            self._passages.ask(now)
+            self._passages.ask()
         return self._alarm.is_past(self._passages.waits_until(self._free_since))
 
     def _own_cells(self) -> set[Cell]:
