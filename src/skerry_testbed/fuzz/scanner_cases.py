@@ -21,7 +21,8 @@ from skerry_testbed.world.scenario import FaultSpec, RadioSpec, Scenario
 
 SCANNER_SEEDS = range(37_000_000, 38_000_000)
 
-_FASTEST_M_S, _SLOWER = 3.0, 2 / 3  # the plain cases' vehicles are faster than real ones
+_FASTEST_M_S = 2.0  # the plain cases' vehicles are faster than real ones
+_LEAST_CREEP_M_S = 0.1
 _DRAIN_S = 1800.0  # a vehicle whose plan is not confirmed takes five minutes for 50 m
 
 
@@ -40,13 +41,11 @@ def may_stand_for_long(scenario: Scenario) -> bool:
 
 
 def with_scanners(case: Case, rng: Random) -> Case:
-    on_tracks, fleet = rng.random() < 0.5, case.scenario.fleet
-    slowest_m_s, top_m_s = (min(speed, _FASTEST_M_S) * _SLOWER for speed in fleet.speed_m_s)
-    fleet = replace(fleet, speed_m_s=(slowest_m_s, top_m_s))
-    case = dataclasses.replace(case, scenario=replace(case.scenario, fleet=fleet))
-    draw_tracks = partial(draw_layout, top_m_s=top_m_s)
+    on_tracks = rng.random() < 0.5
+    draw_tracks = partial(draw_layout, top_m_s=_FASTEST_M_S)
     case = with_solid_robots(case, rng, draw_tracks if on_tracks else draw_grid)
     scenario = with_a_data_sheet(case.scenario, rng, None if on_tracks else case.floor.cell_m)
+    scenario = _slow_enough(scenario)
     perfect, none = RadioSpec(loss=0, edge_loss=0, fade_share=0), RadioSpec(range_m=0.1)
     poor = RadioSpec(range_m=9, loss=0.3, edge_loss=0.55, fade_share=0.2)
     radio = rng.choice((perfect, RadioSpec(), RadioSpec(), scenario.radio, poor, none))
@@ -85,3 +84,14 @@ def with_a_data_sheet(scenario: Scenario, rng: Random, grid_m: float | None = No
         with suppress(BadInput):
             SafeSpeeds.of((drawn := replace(scenario, scanner=scanner)).equipment()).check(grid_m)
             return drawn
+
+
+def _slow_enough(scenario: Scenario) -> Scenario:
+    """A vehicle that is too fast for its scanner has to creep so slowly that no site would run it."""
+    (slowest_m_s, drawn_m_s), top_m_s = scenario.fleet.speed_m_s, _FASTEST_M_S
+    while True:
+        fleet = replace(scenario.fleet, speed_m_s=(top_m_s * slowest_m_s / drawn_m_s, top_m_s))
+        speeds = SafeSpeeds.of((scenario := replace(scenario, fleet=fleet)).equipment())
+        if min(speeds.creep().limit_m_s, speeds.against_a_lane_m_s) >= _LEAST_CREEP_M_S or top_m_s < 1:
+            return scenario
+        top_m_s *= 0.85

@@ -34,6 +34,12 @@ class Passages:
         self._request: _Request | None = None
         self._in_line: int | None = None  # the request that an owner has last told to wait
         self._hears_owners = True
+        self._was_wary = False  # in the last step that it has released
+
+    @property
+    def crawls_needlessly(self) -> bool:
+        """The vehicle is on a step that was released before the plan was confirmed, as it now is."""
+        return self._was_wary and self._base.steps > 0 and self._holder.is_ready and not self._beacons.terms.crawls
 
     def on_plan(self) -> None:
         self._holder.on_plan(self._beacons.terms.plan)
@@ -102,6 +108,7 @@ class Passages:
             number = None if self._beacons.terms.crawls else self._holder.take_main_axis()
             profile = step.wary if number is None else step.creeping
         base.add_step(profile, is_crossed=step.is_crossed)
+        self._was_wary = number is None and (self._beacons.terms.crawls or not self._holder.is_ready)
         if number is not None:
             is_ordered = self._holder.order(number, base.last_point)
             assert is_ordered

@@ -62,6 +62,8 @@ class Standstills:
                 self.cancel()
         elif is_kept:
             self.barred_since = max(self.barred_since, alarm.now)
+        elif self._passages.crawls_needlessly and not self.backs:
+            self.cancel()
         elif alarm.now >= self.barred_since:
             self._on_barred(cell, progress)
         if self.barred_before and not (self.backs or self.is_held_up):
