@@ -25,9 +25,12 @@ from skerry.model.node_names import NOBODY, NodeId
 
 _RECENT_S = 0.8
 """A wave shows the way for so long after its tick."""
+_WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
 """The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
+_LARGE_FLEET = 1200
+"""A larger fleet counts as busy that much sooner, since a few seconds of floods would cost it too much."""
 _CALM_SHARE = 0.75
 """A site stays busy until the share has fallen to this part of what made it so."""
 _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
@@ -35,13 +38,14 @@ _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
 
 
 class Waves:
-    def __init__(self, me: NodeId, floor: Floor, config: GossipConfig) -> None:
+    def __init__(self, me: NodeId, floor: Floor, robots: int, config: GossipConfig) -> None:
         self.number = 0
         """Of the latest wave that this node knows of."""
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
-        self._me = me
-        self._wave_s, self._busy_share = config.wave_s, config.busy_share
+        self._me, self._weighed = me, 0
+        self._wave_s, self._is_large = config.wave_s, robots > _LARGE_FLEET
+        self._busy_share = config.busy_share * _LARGE_FLEET / max(_LARGE_FLEET, robots)
         self._depth, self._recent_until_s = NO_DEPTH, -inf
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
         """The least deep first."""
@@ -79,8 +83,18 @@ class Waves:
             self._depth = min(self._depth, depth + 1)
             self._note_parent(sender, depth)
 
-    def on_news(self, logical_now_s: float) -> None:
-        """The node has learnt or written a record."""
+    def weight_of(self, records: int) -> int:
+        """How much a frame's new records add to a rush. The first batch of each wave counts for little."""
+        if records <= _WAVE_WEIGHT or self._weighed == self.number:
+            return records
+        self._weighed = self.number
+        return _WAVE_WEIGHT
+
+    def on_news(self, in_rush: bool, logical_now_s: float) -> None:
+        """The node has learnt or written a record. A storm of bids wakes every node with or without waves,
+        and is over sooner without. But a large fleet is in a rush whenever it has no waves."""
+        if in_rush and not self._is_large:
+            return
         if self._rank >= 0 and (tick := self._tick_at(logical_now_s)) > self._news_tick:
             self._share, self._news_tick = self._share_at(tick) + _BUSY_GAIN, tick
             if self.tick_s == inf and self._may_be_root(logical_now_s):
