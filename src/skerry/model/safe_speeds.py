@@ -140,7 +140,9 @@ class SafeSpeeds:
     @property
     def head_on_m_s(self) -> float:
         """For both of two vehicles that may meet on a two-way track."""
-        return self._covering(self._front_left_m(0.0), after_s=self._gained_m_s / self.scanner.brake_m_s2)
+        after_s = self._gained_m_s / self.scanner.brake_m_s2
+        halved_m_s = self._covering(self.scanner.front_m / 2, after_s=0.0)  # since L(u) is at most D(u)
+        return max(self._covering(self._front_left_m(0.0), after_s=after_s), halved_m_s)
 
     @property
     def against_a_lane_m_s(self) -> float:
