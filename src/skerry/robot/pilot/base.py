@@ -14,6 +14,7 @@ from skerry.model.ports import Route
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
+_JUST_ON_M = 0.96 * ON_A_POINT_M
 _LEAST_BEND_RAD = 0.02
 _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
@@ -143,6 +144,12 @@ class Base:
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
         self._may_be_met = True
+
+    def add_closing_up(self) -> None:
+        """Has the vehicle creep on until it only just counts as being on the first cell of its way."""
+        middle = self.limits.middle(self.way[0])
+        self._end = end = middle + rect(_JUST_ON_M, phase(self._end - middle))
+        self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
 
     def send(self) -> None:
         """Makes `order` of the points that have been added."""

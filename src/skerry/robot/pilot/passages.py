@@ -39,7 +39,12 @@ class Passages:
     @property
     def crawls_needlessly(self) -> bool:
         """The vehicle is on a step that was released before the plan was confirmed, as it now is."""
-        return self._was_wary and self._base.steps > 0 and self._holder.is_ready and not self._beacons.terms.crawls
+        return (
+            self._was_wary
+            and self._base.steps > 0
+            and self._holder.is_ready
+            and not self._beacons.terms.crawls
+        )
 
     def on_plan(self) -> None:
         self._holder.on_plan(self._beacons.terms.plan)

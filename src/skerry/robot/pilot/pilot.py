@@ -20,6 +20,7 @@ from skerry.robot.pilot.passages import Passages
 from skerry.robot.pilot.standstills import Standstills
 
 _WAITING_S, _DRIVING_S, _RESTING_S = 0.25, 0.5, 1.0  # at most, between two steps
+_REPORT_S = 1.0  # at most, between two reports of a vehicle that drives
 _SAME_S = 0.2  # for so long it neither looks nor speaks again, unless its base has changed
 _EARLY_S = 0.15  # a step that comes so early for a release makes it, and spares another step
 _ASKS_S = 0.9  # before a release is due, it asks for the grant
@@ -142,7 +143,7 @@ class Pilot:
         """Releases the cells that are due and free. Gives the time until the next is due."""
         base, alarm = self._base, self._alarm
         while len(base.way) > base.steps + 1:
-            if base.steps and self._standstills.barred_before and not progress.speed_m_s:
+            if not base.is_over and self._standstills.barred_before and not progress.speed_m_s:
                 return inf  # one step is enough to find out whether the way has cleared
             if base.pauses_to_turn and base.has_to_turn:
                 speeds = base.limits.speeds
@@ -153,7 +154,8 @@ class Pilot:
                     base.add_turn()
                 if base.has_to_turn:
                     return inf
-            if (spare_s := base.spare_s(progress) - (alarm.now - self._reported_at)) > _EARLY_S:
+            driven_s = min(alarm.now - self._reported_at, _REPORT_S) if progress.driving else 0.0
+            if (spare_s := base.spare_s(progress) - driven_s) > _EARLY_S:
                 alarm.is_past(alarm.now + (spare_s if spare_s < _ASKS_S else spare_s - _ASKS_S / 2))
             elif self._may_enter(base.end_cell, base.way[base.steps + 1]):
                 base.begin(cell)

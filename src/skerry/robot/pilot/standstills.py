@@ -38,6 +38,7 @@ class Standstills:
         self._cancelled_at = self._yields_until = -inf
         self._restarts_at = -inf  # after a protective stop
         self._makes_room_at = inf
+        self._closes_up = False  # once the vehicle has cancelled its order
         self._patience = 1.0
 
     def on_progress(self, before: Progress | None, progress: Progress) -> None:
@@ -73,7 +74,7 @@ class Standstills:
     def cancel(self) -> None:
         self._base.cancel()
         self._cancelled_at, self.barred_since, self._makes_room_at = self._alarm.now, inf, inf
-        self.is_held_up = self.backs = False
+        self.is_held_up = self.backs = self._closes_up = False
 
     def yields(self, cell: Cell) -> bool:
         """Whether it has just backed away from this cell, and lets the other go first."""
@@ -111,6 +112,9 @@ class Standstills:
         if self.backs:
             base.way = base.onward_from(behind)
             base.add_reverse()
+        elif self._closes_up:
+            base.way, self._closes_up = base.onward_from(ahead), False
+            base.add_closing_up()
         else:
             base.way = [behind, *base.onward_from(ahead)]
             self._passages.release()
@@ -130,6 +134,8 @@ class Standstills:
             after_s = _GIVES_WAY_AFTER_S if base.limits.gives_way(behind, ahead) else _BACKS_AFTER_S
             if alarm.is_past(since + after_s * self._patience):
                 self._back_away_from(ahead)
+        elif alarm.is_past(since + _BARRED_S):
+            self._on_nearly_there(ahead)
 
     def _on_held_up(self, cell: Cell) -> None:
         """It keeps one step released, so that it goes on as soon as the way is clear."""
@@ -141,6 +147,15 @@ class Standstills:
         elif not self.is_held_up:
             self.is_held_up = True
             self._context.recorder.count("robot_barred")
+
+    def _on_nearly_there(self, ahead: Cell) -> None:
+        """It may not back up. But it goes closer to a body if its base ends there, so it may get on."""
+        base, now = self._base, self._alarm.now
+        self.barred_before |= dict.fromkeys(base.onward_from(ahead)[1:2] or [ahead], now)
+        self._yields_until = now + _YIELDS_S
+        if base.steps:
+            self.cancel()
+            self._closes_up = True
 
     def _back_away_from(self, cell: Cell) -> None:
         self.cancel()
