@@ -10,6 +10,7 @@ from skerry_testbed.fuzz.lif_sketch import Sketch
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
+from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of, open_rows
 
 TOML = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]\n[scanner]\n"
@@ -116,7 +117,7 @@ def test_a_restarted_pilot_crawls_until_its_plan_is_confirmed_and_no_longer(monk
     assert fleet.bodies.vehicles[0].speed > 1.3
 
 
-def merging():
+def merging(robots=2):
     """Two one-way tracks that meet at a sharp angle, with a robot on each."""
     sketch = Sketch()
     places = {"a": -8 + 1.5j, "b": -8 - 1.5j, "join": 0j, "out": 9 + 0j, "back": 9 + 9j, "top": -14 + 9j}
@@ -126,7 +127,7 @@ def merging():
     sketch.track("fork", "b", "join")
     sketch.station("back", "pick")
     sketch.station("top", "drop")
-    setup = FleetSetup(parse_scenario(f"fleet.robots = 2\n{TOML}"), floor := sketch.floor())
+    setup = FleetSetup(parse_scenario(f"fleet.robots = {robots}\n{TOML}"), floor := sketch.floor())
     setup.start_cells = [floor.ground.cell_at(name) for name in "ab"]
     return setup
 
@@ -134,11 +135,7 @@ def merging():
 def test_a_vehicle_keeps_out_of_the_tracks_that_touch_the_base_of_another():
     setup = merging()
     fleet, floor = PilotedFleet(setup, RADIOS["beacons"]), setup.floor
-    ways = []
-    for cell in setup.start_cells:
-        ways.append(way := [cell])
-        while way[-1] != floor.ground.cell_at("out"):
-            way += floor.ways_out(way[-1])
+    ways = [way_between(floor, name, "out") for name in "ab"]
     fleet.follow(0, tuple(ways[0][1 : ways[0].index(floor.ground.cell_at("join")) - 1]), 0.0)
     run(fleet, 20)
     fleet.follow(1, tuple(ways[1][1:-2]), fleet.now)
@@ -169,3 +166,50 @@ def test_a_beacon_keeps_its_times_across_two_clocks_and_a_malformed_one_is_ignor
 def test_a_data_sheet_that_no_speed_makes_safe_is_refused(key, complaint):
     with pytest.raises(BadInput, match=complaint):
         fleet_setup_of(open_rows(WIDTH, 20), f"fleet.robots = 1\n{TOML}{key}")
+
+
+def through(setup, ways, radio):
+    """Four robots come along each way. Gives how many get to its last 15 cells in five minutes."""
+    starts = [(way, place) for place in (3, 2, 1, 0) for way in ways]
+    setup.start_cells = [way[place] for way, place in starts]
+    fleet = PilotedFleet(setup, RADIOS[radio])
+    for _ in range(150):
+        for number, (way, _) in enumerate(starts):
+            fleet.follow(number, tuple(way[way.index(fleet.robots[number].pilot.stop_cell) + 1 :]), fleet.now)
+        run(fleet, 2)
+    assert not find_contacts([fleet.bodies.poses.take(fleet.now)])
+    return sum(fleet.cell(number, fleet.now) in ways[0][-15:] for number in setup.robots)
+
+
+def way_between(floor, first, last):
+    way = [floor.ground.cell_at(first)]
+    while way[-1] != floor.ground.cell_at(last):
+        way += floor.ways_out(way[-1])
+    return way
+
+
+@pytest.mark.parametrize("radio", ["beacons", "none"])
+def test_two_queues_get_through_a_sharp_merge(radio):
+    setup = merging(robots=8)
+    assert through(setup, [way_between(setup.floor, name, "top") for name in "ab"], radio) == 8
+
+
+def round_a_hairpin(radio):
+    """The track that leaves its tip overlaps the one that comes, for about three metres."""
+    sketch = Sketch()
+    for name, place in {"a": -12 + 1.5j, "tip": 0j, "b": -12 - 1.5j, "c": -30 - 9j, "d": -30 + 9j}.items():
+        sketch.node(place, name)
+    sketch.track("a", "tip", "b", "c", "d", "a")
+    sketch.station("c", "pick")
+    sketch.station("d", "drop")
+    setup = FleetSetup(parse_scenario(f"fleet.robots = 4\n{TOML}"), floor := sketch.floor())
+    return through(setup, [way_between(floor, "a", "c")], radio)
+
+
+def test_a_queue_gets_round_a_hairpin_one_by_one():
+    assert round_a_hairpin("beacons") == 4
+
+
+@known_issue(2500, "with no radio, vehicles that meet where tracks overlap can block each other for good")
+def test_a_queue_gets_round_a_hairpin_with_no_radio():
+    expect((count := round_a_hairpin("none")) == 4, count)

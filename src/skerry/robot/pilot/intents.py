@@ -103,16 +103,13 @@ class Neighbours:
                 return True
         return False
 
-    def crowd(self, cells: Iterable[Cell], own: Set[Cell], way: Sequence[Cell], now: float) -> bool:
-        """Whether another's base has one of these cells, which touch the one that a vehicle wants to enter.
-        One that is on its `own` cells already doesn't count, since to wait for it could be to wait for ever.
-        One that drives on along its `way` doesn't count either."""
-        for cell in cells:
-            for _, _, intent in self._naming(cell, self._heard(now), now):
-                drives_on = cell in way and cell not in intent.stops_on
-                if cell in intent.base and own.isdisjoint(intent.base) and not drives_on:
-                    return True
-        return False
+    def crowd(self, cells: Iterable[Cell], own: Set[Cell], now: float) -> bool:
+        """Whether another's base has one of these cells, and none of a vehicle's `own`."""
+        return any(
+            cell in intent.base and own.isdisjoint(intent.base)
+            for cell in cells
+            for _, _, intent in self._naming(cell, self._heard(now), now)
+        )
 
     def come_sooner(self, cell: Cell, origin: Cell, due: float, now: float) -> bool:
         """Whether the cell is due earlier to one that comes by another way."""

@@ -28,6 +28,7 @@ _DEFERS_S = 2.0  # at most, to one that is due earlier at a free cell, and doesn
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
 _STAYS_BACK_S = 30.0  # after it has made room
 _SIGHT_STEPS = 3  # along the route, beyond the base
+_JUST = 2  # cells
 _TRAIL = 8  # cells
 
 
@@ -180,10 +181,10 @@ class Pilot:
             neighbours.hold(cell, origin, now, base.limits.turns, stands=not base.steps),
             list[Cell](),
         )
-        if not is_held and cell in base.limits.touching:
+        if not is_held and cell in base.limits.touching and not self._is_plain_track(cell):
             own = self._own_cells()
             near = [one for one in base.limits.touching[cell] if one not in own]
-            is_held = neighbours.crowd(near, own, base.way[: base.steps + 1 + _SIGHT_STEPS], now)
+            is_held = neighbours.crowd(near, own, now)
         self._free_since = inf if is_held else min(self._free_since, now)
         if is_held or self._passages.is_granted():
             return not is_held
@@ -194,20 +195,27 @@ class Pilot:
             self._passages.ask()
         return self._alarm.is_past(self._passages.waits_until(self._free_since))
 
+    def _is_plain_track(self, cell: Cell) -> bool:
+        """Whether the next cell touches only those just before and after it, where vehicles may follow."""
+        base = self._base
+        along = [*self._trail, *base.way[: base.steps + 2 + _JUST]][-2 * _JUST - 1 :]
+        return all(one in along for one in base.limits.touching[cell])
+
     def _own_cells(self) -> set[Cell]:
-        """A vehicle on one of these is too near already for waiting to help. Once this one has made room,
-        that is true only of its followers."""
-        base, touching = self._base.way[: self._base.steps + 1], self._base.limits.touching
+        """It doesn't wait for a vehicle on one of these. That one follows it, or is beside it and so near
+        already that to wait could be to wait for ever. After making room, it waits for the latter too."""
+        base, touching = self._base, self._base.limits.touching
+        held, ahead = base.way[: base.steps + 1], base.way[base.steps + 1 : base.steps + 1 + _TRAIL]
         if self._alarm.now < self._standstills.made_room_at + _STAYS_BACK_S:
-            return {*base, *self._trail}
-        return {one for cell in base for one in (cell, *touching.get(cell, ()))}
+            return {*held, *self._trail}
+        return {one for cell in held for one in (cell, *touching.get(cell, ()))}.difference(ahead).union(self._trail)
 
     def _is_in_the_way(self, cell: Cell, progress: Progress) -> bool:
         base = self._base
         touching = base.limits.touching.get(cell, ())
         if self._standstills.is_held_up:
             return bool(touching) or progress.field_violated
-        beside = [one for one in touching if one not in self._trail and one not in base.way[:_TRAIL]]
+        beside = [one for one in touching if one not in self._trail and one not in base.way[: 1 + _JUST]]
         return base.is_over and bool(self._neighbours.standing_on(beside, self._alarm.now))
 
     def _look(self, cell: Cell) -> tuple[Cell, ...]:
