@@ -104,9 +104,9 @@ class Neighbours:
         return False
 
     def crowd(self, cells: Iterable[Cell], own: Set[Cell], now: float) -> bool:
-        """Whether another's base has one of these cells, and none of a vehicle's `own`."""
+        """Whether another's base has one of these cells, and doesn't end on one of a vehicle's `own`."""
         return any(
-            cell in intent.base and own.isdisjoint(intent.base)
+            cell in intent.base and intent.base[-1] not in own
             for cell in cells
             for _, _, intent in self._naming(cell, self._heard(now), now)
         )
