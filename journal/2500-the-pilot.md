@@ -32,3 +32,37 @@ Turning in parts everywhere would have cost about 0.15 s a turn, by calculation.
 
 The first derivation gave no credit for the time in which the creeper already sees the other vehicle. At a right angle that is the last 0.23 s of a stop of 0.6 s, so the creep rose from 0.13 to 0.19 m/s.
 There was no contact in 4,800 meetings at 85°, 90° and 95°. The limit is now tight: with no warning field, 1.3 times the speed gave 3 contacts in 400 meetings, and twice the speed 21.
+
+## Deliveries
+
+These are from `benchmarks/pilots.py` on the sorter, on one seed and for 100 to 140 s, so differences under 5% are noise. With holds that bench makes 19,440 an hour.
+
+| change | deliveries an hour | protective stops a robot and minute |
+| --- | --- | --- |
+| The study's rules, asking two cells ahead at all times | 13,680 | 0.90 |
+| Asking for one cell, and only when it is nearly due | 16,270 | 0.93 |
+| Not following a leader that is about to turn | 15,340 | 0.52 |
+| The faster creep, and the navigator's strict lanes | 18,470 | 0.53 |
+| Asking again after 0.2 s, and later changes of the navigator | 18,980 | 0.48 |
+| Tolls on steps that have to crawl (not kept) | 18,870 | 0.49 |
+
+Most protective stops come when a leader turns, and its corner swings into the field of a follower that is still rolling up. The study's bodies had no corners, so it had one stop an hour.
+The rule against that halved the stops and showed no gain in deliveries. It was kept because real vehicles wear and worry people with each stop.
+
+## Jams on tracks
+
+On a grid every middle is a safe place to wait. On tracks a vehicle on a middle may stand in another's field, and 24 of 26 random layouts had a stand of over 60 s, with a good radio.
+
+| rule | layouts with a stand of over 150 s, of 26 |
+| --- | --- |
+| None | 12 |
+| A vehicle keeps out of the cells that touch another's base, by the closure that holds use, with the scanner's distances. One that waits in the way backs up by a cell. | 5 |
+| A careful turn pauses twice, and not nine times. One that has made room waits until the other has gone. | 2 to 4 |
+
+Deliveries stayed at 28% of those with holds, since a sixth of all time goes into creeps at oblique junctions. With no radio, 11 of 21 layouts had such a stand ([bug 2500](bugs/2500-tracks-that-overlap-jam.md)).
+
+## Wrong guesses
+
+- The time since the last report was taken as time driven. A barred vehicle's reports don't change, so its pilot released the whole route, ran out of passages, and then crawled.
+- A vehicle that may not back up was taken to be able to reach the next middle. Behind one that stood 4 cm short, it stood 6 cm short for good. It now closes up to just within 5 cm.
+- A vehicle in a creep asked for no grant until the creep had ended, which was too late. So one lost answer made it creep into every cell from then on.

@@ -1,6 +1,6 @@
 # 2021: real vehicles touch each other and deadlock
 
-**Open.**
+**Open for real vehicles.** [The pilot](../2500-the-pilot.md) has fixed it for the test bed's, at the cost of creeps. The figures below are from before it.
 
 **How it showed.** Sixteen virtual VDA 5050 vehicles with bodies delivered 22 of 183 parcels on a site with default settings, and 3 of 99 on racetrack.lif with `[equipment.traffic]`.
 

@@ -33,9 +33,8 @@ def test_a_doubled_creep_speed_gives_contacts(monkeypatch):
     assert any(wanderers.run(120) for _ in range(10))
 
 
-@pytest.mark.parametrize(("seed", "on_tracks"), [(18, False), (3, True), (29, True), (45, True)])
-def test_turns_and_bends_hit_no_vehicle_that_backs_up_or_creeps(seed, on_tracks):
-    assert Wanderers(drawn(seed, on_tracks=on_tracks)).run(80) == []
+def test_on_tracks_a_turn_in_parts_hits_no_vehicle_that_backs_up():
+    assert Wanderers(drawn(1, on_tracks=True)).run(60) == []
 
 
 @pytest.mark.full

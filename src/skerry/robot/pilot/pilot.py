@@ -208,7 +208,9 @@ class Pilot:
         held, ahead = base.way[: base.steps + 1], base.way[base.steps + 1 : base.steps + 1 + _TRAIL]
         if self._alarm.now < self._standstills.made_room_at + _STAYS_BACK_S:
             return {*held, *self._trail}
-        return {one for cell in held for one in (cell, *touching.get(cell, ()))}.difference(ahead).union(self._trail)
+        return {one for cell in held for one in (cell, *touching.get(cell, ()))}.difference(ahead).union(
+            self._trail
+        )
 
     def _is_in_the_way(self, cell: Cell, progress: Progress) -> bool:
         base = self._base
