@@ -165,7 +165,13 @@ def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
     assert record in busy.gossip(MIDDLE)._inward._gathered
 
 
-def test_a_node_whose_parents_are_all_deaf_to_it_floods_the_record(busy: Line) -> None:
+def test_a_node_whose_parents_are_all_deaf_to_it_soon_floods_the_record(busy: Line) -> None:
+    busy.cut, record = {(WEST, 0), (WEST, 1)}, busy.write(WEST)
+    busy.rig.run(0.3)
+    assert busy.gossip(WEST)._store.shown_for(record) == record
+
+
+def test_a_record_that_can_get_no_nearer_to_the_root_is_flooded_on_the_way(busy: Line) -> None:
     busy.cut = {(1, 3), (1, 2), (0, 2)}
     record = busy.write(WEST)
     busy.work(0.45)
