@@ -14,9 +14,12 @@ from msgspec.structs import replace
 
 from skerry import site_plan
 from skerry.model.errors import BadInput, MustStop
-from skerry.model.node_names import Kind, NodeId, kind_of, prefix_of
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of, prefix_of
+from skerry.runtime.traffic_nodes import InductInTraffic
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
+from skerry.site_plan.rights import keepers_of
 from skerry.site_plan.signed_plan import Layout
+from skerry.site_plan.succession import draft_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.zone_cases import draw_zones
@@ -94,6 +97,8 @@ class SiteOperator:
             self._bound.allow(induct, "old")  # it has a disk that the new copy will never see
         if second % _REPEAT_PUSH_S == 0:
             self._push(self.plans[-1], [self._rng.choice(self._stations())])
+        if self.plans[-1].plan.crawls and len(self._heads()) == 1:
+            self._end_the_crawl(self.plans[-1])
 
     def reopen_the_last_chute(self) -> None:
         """It may have closed that one in order to remove it, and then found that it can't be spared."""
@@ -337,6 +342,23 @@ class SiteOperator:
             stations = self._rng.sample(stations, self._rng.randint(0, min(2, len(stations))))
             self._count("leave stations on an old plan")
         self._push(self.plans[-1], stations)
+
+    def _end_the_crawl(self, signed: SignedPlan) -> None:
+        """As `skerry plan apply` does, on proof. It states that a removed robot is off, once that is true."""
+        caller = self._simulation.hosts[keeper := keepers_of(signed.plan)[0]].node
+        if self._deployment.plan_of(keeper) != signed or not isinstance(caller, InductInTraffic):
+            return
+        uncalled = sorted(caller.traffic.plan_waits_for() or ())
+        if not uncalled:
+            ended = replace(site_plan.successor(draft_of(signed.plan), [signed.plan]), crawls=False)
+            self._simulation.writer.write(note_of_signing(ended))
+            self.plans.append(self._site.sign(ended))
+            self._push(self.plans[-1], self._stations())
+            self._count("end a crawl")
+        elif not any(signed.plan.has(node) or self._deployment.plan_of(node) for node in uncalled):
+            off = (*(self._settings.switched_off or ()), *map(name_of, uncalled))
+            self._settings = replace(self._settings, switched_off=off)
+            self._apply(everywhere=True)
 
     def _heads(self) -> list[SignedPlan]:
         return [signed for signed in self.plans if signed.version == self.plans[-1].version]
