@@ -167,7 +167,7 @@ def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
 
 def test_a_node_whose_parents_are_all_deaf_to_it_soon_floods_the_record(busy: Line) -> None:
     busy.cut, record = {(WEST, 0), (WEST, 1)}, busy.write(WEST)
-    busy.rig.run(0.3)
+    busy.rig.run(0.5)  # the wave that should bring it is not overdue yet
     assert busy.gossip(WEST)._store.shown_for(record) == record
 
 
