@@ -19,3 +19,6 @@ We also considered an advert that bars the station to all but one named robot. I
 
 ## Cost
 A blocked belt keeps one robot. Once it is clear, its second parcel waits for a robot's drive. A belt that accepts each order to load and then calls it off is not counted as blocked, so only the robots' own two minutes apply there.
+
+On one seed of sort-peak.toml, the busiest belt was blocked for four minutes. The other belts' p99 was 16.3 s, against 18.9 s in a fork of the same run with no fault. Once clear, the belt loaded its first parcel after 2 s, and the next ones about every 5 s.
+That run had trial settings for the reach of adverts and for advice. The hub of 16 vehicles now keeps about three near the blocked belt, and the other belts stay empty.
