@@ -20,6 +20,7 @@ from skerry.robot.pilot.passages import Passages
 from skerry.robot.pilot.standstills import Standstills
 
 _WAITING_S, _DRIVING_S, _RESTING_S = 0.25, 0.5, 1.0  # at most, between two steps
+_REPORT_S = 1.0  # at most, between two reports of a vehicle that drives
 _SAME_S = 0.2  # for so long it neither looks nor speaks again, unless its base has changed
 _EARLY_S = 0.15  # a step that comes so early for a release makes it, and spares another step
 _ASKS_S = 0.9  # before a release is due, it asks for the grant
@@ -27,6 +28,7 @@ _DEFERS_S = 2.0  # at most, to one that is due earlier at a free cell, and doesn
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
 _STAYS_BACK_S = 30.0  # after it has made room
 _SIGHT_STEPS = 3  # along the route, beyond the base
+_JUST = 2  # cells
 _TRAIL = 8  # cells
 
 
@@ -37,7 +39,7 @@ class Pilot:
         self._context, self._beacons, self._alarm = context, beacons, Alarm()
         holder = Holder(context.me, beacons.terms.plan, context.random)
         self._base = Base(self._limits(), holder, context.equipment.turn_s)
-        self._passages = Passages(self._base, beacons)
+        self._passages = Passages(self._base, beacons, self._alarm)
         self._standstills = Standstills(context, self._base, self._passages, self._alarm)
         self._neighbours = Neighbours(context.me, beacons.heard)
         self._progress: Progress | None = None
@@ -112,7 +114,7 @@ class Pilot:
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf
         if spare_s < _ASKS_S and not standstills.barred_before:
-            self._passages.ask(now)
+            self._passages.ask()
         else:
             self._passages.withdraw()
         base.send()
@@ -142,7 +144,7 @@ class Pilot:
         """Releases the cells that are due and free. Gives the time until the next is due."""
         base, alarm = self._base, self._alarm
         while len(base.way) > base.steps + 1:
-            if base.steps and self._standstills.barred_before and not progress.speed_m_s:
+            if not base.is_over and self._standstills.barred_before and not progress.speed_m_s:
                 return inf  # one step is enough to find out whether the way has cleared
             if base.pauses_to_turn and base.has_to_turn:
                 speeds = base.limits.speeds
@@ -153,7 +155,8 @@ class Pilot:
                     base.add_turn()
                 if base.has_to_turn:
                     return inf
-            if (spare_s := base.spare_s(progress) - (alarm.now - self._reported_at)) > _EARLY_S:
+            driven_s = min(alarm.now - self._reported_at, _REPORT_S) if progress.driving else 0.0
+            if (spare_s := base.spare_s(progress) - driven_s) > _EARLY_S:
                 alarm.is_past(alarm.now + (spare_s if spare_s < _ASKS_S else spare_s - _ASKS_S / 2))
             elif self._may_enter(base.end_cell, base.way[base.steps + 1]):
                 base.begin(cell)
@@ -178,10 +181,10 @@ class Pilot:
             neighbours.hold(cell, origin, now, base.limits.turns, stands=not base.steps),
             list[Cell](),
         )
-        if not is_held and cell in base.limits.touching:
+        if not is_held and cell in base.limits.touching and not self._is_plain_track(cell):
             own = self._own_cells()
             near = [one for one in base.limits.touching[cell] if one not in own]
-            is_held = neighbours.crowd(near, own, base.way[: base.steps + 1 + _SIGHT_STEPS], now)
+            is_held = neighbours.crowd(near, own, now)
         self._free_since = inf if is_held else min(self._free_since, now)
         if is_held or self._passages.is_granted():
             return not is_held
@@ -189,23 +192,32 @@ class Pilot:
             if neighbours.come_sooner(one, origin, self._needs_since, now):
                 return False
         if not self._standstills.barred_before:
-            self._passages.ask(now)
+            self._passages.ask()
         return self._alarm.is_past(self._passages.waits_until(self._free_since))
 
+    def _is_plain_track(self, cell: Cell) -> bool:
+        """Whether the next cell touches only those just before and after it, where vehicles may follow."""
+        base = self._base
+        along = [*self._trail, *base.way[: base.steps + 2 + _JUST]][-2 * _JUST - 1 :]
+        return all(one in along for one in base.limits.touching[cell])
+
     def _own_cells(self) -> set[Cell]:
-        """A vehicle on one of these is too near already for waiting to help. Once this one has made room,
-        that is true only of its followers."""
-        base, touching = self._base.way[: self._base.steps + 1], self._base.limits.touching
+        """It doesn't wait for a vehicle on one of these. That one follows it, or is beside it and so near
+        already that to wait could be to wait for ever. After making room, it waits for the latter too."""
+        base, touching = self._base, self._base.limits.touching
+        held, ahead = base.way[: base.steps + 1], base.way[base.steps + 1 : base.steps + 1 + _TRAIL]
         if self._alarm.now < self._standstills.made_room_at + _STAYS_BACK_S:
-            return {*base, *self._trail}
-        return {one for cell in base for one in (cell, *touching.get(cell, ()))}
+            return {*held, *self._trail}
+        return {one for cell in held for one in (cell, *touching.get(cell, ()))}.difference(ahead).union(
+            self._trail
+        )
 
     def _is_in_the_way(self, cell: Cell, progress: Progress) -> bool:
         base = self._base
         touching = base.limits.touching.get(cell, ())
         if self._standstills.is_held_up:
             return bool(touching) or progress.field_violated
-        beside = [one for one in touching if one not in self._trail and one not in base.way[:_TRAIL]]
+        beside = [one for one in touching if one not in self._trail and one not in base.way[: 1 + _JUST]]
         return base.is_over and bool(self._neighbours.standing_on(beside, self._alarm.now))
 
     def _look(self, cell: Cell) -> tuple[Cell, ...]:
