@@ -33,7 +33,7 @@ Many of the direct bids that remain come from robots that are cut off, and are f
 | A claim may be 18 s overdue, and not 8 s (the same commit). | Overdue bids fell from 0.39 to 0.11. | A deaf robot's lost withdrawal would linger for 10 s more. Allowing for the line gains as much. |
 
 ## The reach of adverts
-A node now passes on adverts about its 20 nearest stations, and not 40, and a robot weighs at most those 20, and not 30. A station still compares its stock with 40, by their site-wide adverts.
+**The reach stays at 40 stations.** We tried shorter ones, with which a robot also weighs only the stations within reach. A station still compared its stock with 40, by their site-wide adverts.
 
 | real-peak.toml | bytes that a robot sends a second | belt wait: mean; p99, s |
 | --- | --- | --- |
@@ -43,10 +43,12 @@ A node now passes on adverts about its 20 nearest stations, and not 40, and a ro
 | reach 20, from 45 s ahead, and a margin of 0.5 for advice | 926 | 1.03; 10.5 |
 | reach 12, from 30 s ahead | 886 | 1.11; 10.1 |
 | with waves and the new records, reach 40 | 1,324 | 1.04; 10.0 |
-| **the same with reach 20** | **1,035** | **1.03; 9.3** |
+| the same with reach 20 | 1,035 | 1.03; 9.3 |
 
-So the shorter reach saves 22% of the bytes at no cost that one seed shows. A reach of 12 saved little more, since robots then turned more often.
-Every later run has a mean that is a tenth above the first one's, and we don't know whether that is chance. With the last row's rules a listed parcel costs 2.8 records, and 89% of claims are kept.
+On a connected floor a reach of 20 saves 22% of the bytes at no cost that one seed shows, and 12 saves little more.
+**But on poor-radio.toml it took the p99 from 12.6 to 44 s,** the mean from 1.25 to 4.2 s, and the bytes from 1,517 to 2,237. We did not trace that. Robots carry only near stations' adverts between islands, so the others probably seem unheard, and draw searches.
+The next thing to try is a reach of 20 for intents alone, or only while a node hears its near stations.
+Every later run has a mean that is a tenth above the first one's, and we don't know whether that is chance. With waves and a reach of 40, a listed parcel costs 3.0 records there, and 86% of claims are kept.
 
 ## Belt wait
 **No change to rebalancing shortened the tail.** In sort-peak.toml, which has robots to spare, the line was never empty during the slowest 2% of waits, and the p99 was still 27 s.

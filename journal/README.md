@@ -44,7 +44,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
 - [241](241-stations-advise.md) Stations advise robots of chains and swaps.
-- [2620](2620-fewer-records-and-adverts.md) Fewer records for a parcel, a shorter reach for adverts, and what did not shorten the belt wait.
+- [2620](2620-fewer-records-and-adverts.md) Fewer records for a parcel, why the reach of adverts stays, and what did not shorten the belt wait.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.

@@ -52,10 +52,9 @@ class RebalancingConfig:
     loaded_review_s: float = 2.5
     """The mean times between looks at other stations."""
     choices: int = 4
-    far_choices: int = 20
+    far_choices: int = 30
     far_chance: float = 0.25
-    """A robot weighs its nearest `choices` stations, and now and then `far_choices`. It knows who is bound
-    for a station only within `reach`."""
+    """A robot weighs its nearest `choices` stations, and now and then `far_choices`."""
     switch_hysteresis: float = 0.13
     loaded_hysteresis: float = 0.45
     """Another station must be worth this share more than the one in hand."""
@@ -66,8 +65,9 @@ class RebalancingConfig:
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
     out_of_touch_s: float = 5.0
     """A robot may give up a claim for a better target if it has not heard the station for this long."""
-    reach: int = 20
-    """A node passes on adverts about this many of the nearest stations."""
+    reach: int = 40
+    """A node passes on adverts about this many of the nearest stations. With 20, a robot of real-peak.toml
+    sends 22% fewer bytes, but poor-radio.toml's belt wait trebles (journal 2620)."""
 
     # Advice.
     advised_docks: int = 5
