@@ -69,4 +69,4 @@ Between c797c33e and 57012377 fewer parcels found a robot in a berth. That was n
 
 ## A parcel that is passed over
 A test of bug 587 failed after these changes, and turned out to fail on two seeds of six before them. A busy fleet traded a near claim for a distant parcel only once that had waited over three minutes longer.
-A robot now needs no margin for a parcel that has waited two minutes longer. On eight seeds the parcel then left within 225 s, where the test allows 250 s.
+A robot now needs no margin for a parcel that has waited two minutes longer. That was not enough: a trace showed that robots set out for it three times, and turned back since they had not heard its station for 5 s. A robot now keeps its claim on a parcel that had waited two minutes when its station was last heard.

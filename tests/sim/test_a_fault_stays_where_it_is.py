@@ -14,8 +14,8 @@ def room(width, height, inducts, ejects):
     return ["".join(letters.get((x, y), ".") for x in range(width)) for y in range(height)]
 
 
-def two_belts(robots):
-    rows = room(30, 10, [(4, 0), (25, 0)], [(15, 9)])
+def two_belts(robots, apart=21):
+    rows = room(30, 10, [(4, 0), (4 + apart, 0)], [(15, 9)])
     return SimSite(fleet_setup_of(rows, "[traffic]", [(x, 5) for x in robots]))
 
 
@@ -53,7 +53,7 @@ def test_a_blocked_belt_keeps_one_robot_says_so_and_draws_the_others_again_once_
 
 
 def test_another_robot_tries_a_blocked_belt_in_turn_though_there_is_no_other_work():
-    site = two_belts([2, 8])
+    site = two_belts([2, 8], apart=10)  # so that the robots always hear each other
     site.simulation.inject(FaultSpec(kind="blocked", target="induct"), [HOME])
     site.save("blocked")
     site.run(60)

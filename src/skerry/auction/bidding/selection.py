@@ -28,7 +28,7 @@ _LONGEST_BACKOFF_S = 2.0
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
-_PASSED_OVER_S = 120.0
+PASSED_OVER_S = 120.0
 """A robot needs no margin to trade its claim for a parcel that has waited this much longer."""
 _RANK_AHEAD_MAX_S = 60.0  # of the logical clock
 
@@ -107,7 +107,7 @@ class Selection:
 
         def margin_s(induct: NodeId, mine: Claim) -> float:
             older_s = (listings[mine.induct].oldest_rank() - listings[induct].oldest_rank()) / TENTHS
-            is_passed_over = older_s >= _PASSED_OVER_S and not self._halted
+            is_passed_over = older_s >= PASSED_OVER_S and not self._halted
             return 0.0 if is_passed_over else self.margin_s(trips.cost_s(mine.induct))
 
         for induct in sorted(self._winnable(trips), key=score):

@@ -42,8 +42,6 @@ _RENEWAL_TAKES_S = 1.2
 _IN_EARSHOT_S = 20.0
 """The renewal of a robot that is within the second of the dock gets here within the first."""
 _LONGEST_GAP_S = 60.0
-_COMPARED = 40
-"""A station compares its rate and stock with so many of the nearest, by their site-wide adverts."""
 _LEAST_REGION = 4.0
 """In stations. A lone station's own shortage is in its values already, and must not count twice."""
 _MOST_LOG_WEIGHT = 0.7
@@ -75,7 +73,7 @@ class DemandAdvertiser:
         self._me = context.me
         self._adverts = adverts
         self._publisher = publisher
-        self._near = nearest(context.floor, context.floor.cell_of(context.me), _COMPARED)
+        self._near = nearest(context.floor, context.floor.cell_of(context.me), config.reach)
         self._estimator = RateEstimator(config.steady_s)
         self._config = config
         self._view = SupplyView(context, adverts, config)
@@ -137,7 +135,7 @@ class DemandAdvertiser:
             demand = demand._replace(rate=0.0, log_weight=-_MOST_LOG_WEIGHT)
         self._last = demand._replace(stopped=stopped)
         self._arrivals, self._special_said = 0, special
-        adverts.move_near(self._near[: self._config.reach], logical_now_s)
+        adverts.move_near(self._near, logical_now_s)
         self._publisher.advertise(self._last.pack(), logical_now_s)
         return True
 
