@@ -199,7 +199,8 @@ class Assembly:
             return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
         node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
         node.run_lights_by(beacons.clock)
-        node.beacons, beacons.on_answer = beacons, vehicle.wake
+        assert isinstance(vehicle, PilotedVehicle)
+        node.beacons, beacons.on_answer = beacons, vehicle.on_answer
         return node, vehicle
 
     def induct(

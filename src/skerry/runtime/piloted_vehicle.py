@@ -80,6 +80,12 @@ class PilotedChassis:
 
 
 class PilotedVehicle(ChassisVehicle):
+    def on_answer(self) -> None:
+        """A station has answered the pilot."""
+        assert isinstance(self._chassis, PilotedChassis)
+        if self._chassis.pilot.awaits_an_answer:
+            self.wake()
+
     def step(self, now: float) -> Sequence[VehicleState]:
         states = super().step(now)
         assert isinstance(self._chassis, PilotedChassis)

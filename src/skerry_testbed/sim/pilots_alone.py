@@ -16,7 +16,7 @@ from skerry.floors.floor import Cell
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import derive_crossings
 from skerry.grants.beacons import KEPT_S, RIDE_WITHIN_S
-from skerry.grants.messages import Answer, Done, Report, ThisPlan, Wait
+from skerry.grants.messages import Answer, Done, Report, ThisPlan
 from skerry.grants.owner import Duties, Owner
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Route
@@ -170,7 +170,7 @@ class PilotedFleet:
 
     def answer(self, number: NodeId, answer: Answer) -> None:
         self.robots[number].answers.append((self.now + _ANSWER_S, answer))
-        if not isinstance(answer, Wait):
+        if self.robots[number].pilot.awaits_an_answer:
             self._wake(self.robots[number], self.now + _ANSWER_S)
 
     def _wake(self, robot: _Robot, at_s: float) -> None:

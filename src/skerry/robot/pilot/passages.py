@@ -74,7 +74,7 @@ class Passages:
             is_answered = request.number == self._in_line or self._holder.is_granted(request.number)
             if is_answered or not self._hears_owners or now > request.since + _ANSWER_S:
                 return
-            if not self._alarm.is_past(request.said_at + _REPEAT_S):
+            if now < request.said_at + _REPEAT_S:
                 return
         self.withdraw()
         if limits.step(*step).needs_a_grant:
@@ -82,7 +82,6 @@ class Passages:
             if number is not None:
                 self._request = _Request(step, number, request.since if request else now, now)
                 self.has_news = True
-                self._alarm.is_past(now + _REPEAT_S if self._hears_owners else inf)
 
     def withdraw(self) -> None:
         if self._request:

@@ -63,6 +63,11 @@ class Pilot:
         return self._base.limits.speeds.top_m_s
 
     @property
+    def awaits_an_answer(self) -> bool:
+        """Otherwise a station's answer can wait for the next step."""
+        return self._wanted is not None or not self._base.holder.is_ready
+
+    @property
     def is_placed(self) -> bool:
         return bool(self._base.way)
 
