@@ -3,9 +3,7 @@
 import pytest
 
 from skerry.model.safe_speeds import SafeSpeeds
-from skerry.runtime.drivers.vda5050.mqtt import MqttChassis
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
-from tests.known_issues import expect, known_issue
 from tests.pilot.wandering import Wanderers, drawn
 from tests.world.floors import fleet_setup_of, open_rows
 
@@ -42,8 +40,3 @@ def test_turns_and_bends_hit_no_vehicle_that_backs_up_or_creeps(seed, on_tracks)
 @pytest.mark.parametrize("on_tracks", [False, True], ids=["grids", "tracks"])
 def test_no_data_sheet_and_no_floor_lets_vehicles_touch(on_tracks):
     assert [seed for seed in range(1000, 1030) if Wanderers(drawn(seed, on_tracks=on_tracks)).run(120)] == []
-
-
-@known_issue(2021, "the VDA 5050 driver can't take a pilot's orders, so real vehicles touch and deadlock")
-def test_the_driver_of_real_vehicles_takes_orders():
-    expect(hasattr(MqttChassis, "release"), "it has no `release`")

@@ -147,6 +147,11 @@ class SafeSpeeds:
         """For a vehicle that may meet one at top speed."""
         return self._covering(self._front_left_m(self.top_m_s), after_s=self.stop_s)
 
+    @property
+    def crawl_m_s(self) -> float:
+        """Safe against a lane, and across one."""
+        return min(self.against_a_lane_m_s, self.creep().limit_m_s)
+
     def creep(self, angle_rad: float = pi / 2) -> Creep:
         """For a vehicle that crosses or joins a lane, at this angle between its heading and the lane's. Where
         several lanes may be met, it has to keep to the creep of each."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skerry.floors.floor import Cell
 from skerry.floors.routes import route as shortest_route
 from skerry.model.errors import BadInput
+from skerry.model.orders import Progress
 from skerry.model.ports import NodeContext, Route, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.robot.pilot import Pilot
@@ -27,6 +28,7 @@ class PilotedChassis:
         self.pilot = pilot
         self._context, self._chassis = context, chassis
         self._wanted: Route | Cell | None = None
+        self._progress: Progress | None = None
 
     @property
     def speed_m_s(self) -> float:
@@ -51,11 +53,9 @@ class PilotedChassis:
     def _steer(
         self, wanted: Route | Cell | None, goal: Cell | None, lift: Lift | None, now: float
     ) -> Pose | None:
-        pilot, order = self.pilot, self.pilot.order
-        if was_there := self._is_at(goal):
-            pose = self._chassis.pursue(lift, now)
-        else:
-            pose = self._chassis.pursue(None, now) if pilot.is_at_rest else self._chassis.release(order, now)
+        pilot, order, aim = self.pilot, self.pilot.order, lift or goal
+        was_there = self._is_at(goal)
+        pose = self._chassis.pursue(lift, now) if was_there else self._chassis.release(order, aim, now)
         if pose is None or pose.progress is None:
             return None
         is_kept = pose.halted or pose.is_at_a_door
@@ -67,10 +67,16 @@ class PilotedChassis:
         elif wanted != pilot.goal:
             pilot.follow(tuple(shortest_route(self._context.floor, pilot.stop_cell, wanted)))
         self._wanted, is_done = wanted, pose.done and order is pilot.order
-        pilot.step(pose.progress, pose.cell, now, is_done=is_done, is_kept=is_kept)
+        # A lift may take the vehicle into another cell, and its progress then stays as it was.
+        cell = pilot.stop_cell if lift and was_there and pose.progress == self._progress else pose.cell
+        self._progress = pose.progress
+        pilot.step(pose.progress, cell, now, is_done=is_done, is_kept=is_kept)
+        if lift and not was_there:  # only the order is done
+            pose = replace(pose, done=False)
         if pilot.order is not order:
-            self._chassis.release(pilot.order, now)
-        elif lift and not was_there and self._is_at(goal):
+            if (later := self._chassis.release(pilot.order, aim, now)) and later.restarted:
+                pose = later  # a chassis says that only once
+        elif lift and not (was_there or pose.restarted) and self._is_at(goal):
             pose = self._chassis.pursue(lift, now) or pose
         done = pose.done and self._is_at(goal)
         return replace(pose, done=done, stop_cell=pilot.stop_cell, sight=pilot.sight)

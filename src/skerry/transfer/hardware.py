@@ -214,6 +214,9 @@ class RouteFollower(Protocol):
 class OrderTaker(Chassis, Protocol):
     """A chassis whose vehicle drives only what has been released to it. Its poses have `progress`."""
 
-    def release(self, order: Order, now: float) -> Pose | None:
+    def release(self, order: Order, aim: Aim, now: float) -> Pose | None:
         """Called in place of `pursue`, until the vehicle stands where it is to lift. The pose is `done` once
-        the vehicle has taken this order, or refused it, and stands with no base left."""
+        the vehicle has taken this order, or refused it, and stands with no base left.
+
+        The orders lead to `aim`. If that is a lift, the chassis goes on watching the load, and lifts nothing.
+        """

@@ -71,10 +71,12 @@ class OrderedChassis(EmulatedChassis):
         is_current = report is not None and report.aims_heard == self._aims_told
         return report is not None and is_current and (report.pose.done or report.aim is not None)
 
-    def release(self, order: Order, now: float) -> Pose | None:
+    def release(self, order: Order, aim: Aim, now: float) -> Pose | None:
         if self.latest is None:
             return None
-        if order != self.order or self._aim is not None:
+        if order == self.order and self._aim is not None:
+            return self.pursue(None, now)
+        if order != self.order:
             self.order, self._aim, self._aims_told = order, None, self._aims_told + 1
             self._tell(Pursue(None, order))
         return self.latest.pose if self.is_at_rest else replace(self.latest.pose, done=False)

@@ -13,6 +13,10 @@
     charging     starts and stops it
     polling      asks for states, and tells when the vehicle is silent
 
+    relay        where vehicles have only scanners, passes on the traffic pilot's orders, and reports progress
+    base_order   one such order
+    fitness      what rules a vehicle out there
+
     order        one order, whose route is released a few metres at a time
     chart        where the vehicle is on the floor, and which way it is to take
 

@@ -7,6 +7,7 @@ which it was last routed are kept on the disk.
 import cmath
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from math import inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from skerry.floors.floor import UNREACHABLE, Cell, Floor
 from skerry.floors.graph import Edge, Node
 from skerry.floors.routes import route
 from skerry.floors.waypoints import Waypoint, cell_near, node_at, waypoints
+from skerry.model.orders import Point
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
@@ -33,6 +35,8 @@ class Chart:
     def __init__(self, floor: Floor, config: Vda5050, ids: Ids, memory: Disk) -> None:
         self.floor = floor
         self.headings_rad: Mapping[Cell, float] = {}
+        self.most_m_s = inf
+        """In an order that the driver makes itself."""
         self._origin_m = complex(*config.origin_m)
         self._map_id = config.map_id
         self._ids = ids
@@ -133,6 +137,22 @@ class Chart:
         """With the heading that its station asks for."""
         node = self.node(cell)
         return replace(node, theta=self.headings_rad.get(cell, node.theta))
+
+    def stop_on_the_way(self, cell: Cell) -> Node:
+        """With the actions that an order needs there, and no heading."""
+        return replace(self._placed(waypoints(self.floor, [cell], loaded=False)[0].node), theta=None)
+
+    def track(self, origin: Cell, goal: Cell, *, loaded: bool) -> Edge | None:
+        """The layout's edge that has this step. There is none against a one-way track."""
+        if goal not in self.floor.ground.neighbours(origin) or not self.floor.may_move(origin, goal):
+            return None
+        return waypoints(self.floor, [origin, goal], loaded=loaded)[1].edge
+
+    def place_of(self, point: Point) -> complex:
+        return complex(point.x_m, point.y_m) + self._origin_m
+
+    def on_the_floor(self, at_m: complex) -> complex:
+        return at_m - self._origin_m
 
     def waypoints(self, cells: Sequence[Cell], every_m: float, *, loaded: bool) -> list[Waypoint]:
         """The last has the heading that its station asks for."""

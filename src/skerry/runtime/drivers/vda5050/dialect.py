@@ -37,6 +37,9 @@ _READ_FROM_3 = {
     "mobileRobotActions": "agvActions",
     "mobileRobotConfiguration": "vehicleConfig",
     "maximumSpeed": "speedMax",
+    "minimumSpeed": "speedMin",
+    "maximumAcceleration": "accelerationMax",
+    "maximumDeceleration": "decelerationMax",
 }
 _TEXTS = frozenset(("orderId", "lastNodeId", "actionId", "loadId", "mapId", "errorType"))
 

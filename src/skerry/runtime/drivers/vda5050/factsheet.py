@@ -56,6 +56,15 @@ class _Features(_Part, frozen=True):
 
 class _Body(_Part, frozen=True):
     speed_max: _Amount = 0.0
+    speed_min: float = 0.0
+    acceleration_max: float = 0.0
+    deceleration_max: float = 0.0  # some give it as a negative number
+    width: float = 0.0
+    length: float = 0.0
+
+
+class _Type(_Part, frozen=True):
+    navigation_types: tuple[str, ...] | str = ()
 
 
 class _Charging(_Part, frozen=True):
@@ -70,6 +79,7 @@ class _Configuration(_Part, frozen=True):
 class Factsheet(_Part, frozen=True):
     protocol_limits: _Limits = field(default_factory=_Limits)
     protocol_features: _Features = _Features()
+    type_specification: _Type = _Type()
     physical_parameters: _Body = _Body()
     vehicle_config: _Configuration = _Configuration()
 

@@ -22,7 +22,10 @@ from paho.mqtt.reasoncodes import ReasonCode
 from skerry.floors.layout import layout_of
 from skerry.floors.waypoints import node_at
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.orders import Order
 from skerry.model.ports import Disk, NodeContext, Route
+from skerry.model.safe_speeds import SafeSpeeds
+from skerry.model.scanner import Scanner
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
 from skerry.runtime.drivers import deferred_sigterm
@@ -114,6 +117,8 @@ class MqttChassis:
             for berth in bay.berths if bay else (floor.cell_of(station),):
                 headings_rad[berth] = math.radians(context.headings_deg[station])
         self._pilot.on_plan(floor, headings_rad)
+        if isinstance(equipment.scanner, Scanner) and equipment.is_solid:
+            self._pilot.keep_to(SafeSpeeds.of(equipment))
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         self._pass_on(now)
@@ -128,6 +133,11 @@ class MqttChassis:
         self._pass_on(now)
         self._put_off_a_stop(is_lifting=False)
         return self._pilot.follow(route, now)
+
+    def release(self, order: Order, aim: Aim, now: float) -> Pose | None:
+        self._pass_on(now)
+        self._put_off_a_stop(is_lifting=False)
+        return self._pilot.release(order, aim, now)
 
     def _put_off_a_stop(self, *, is_lifting: bool) -> None:
         """The last will cancels a lift, and only a load sensor could then tell what came of it."""

@@ -32,7 +32,7 @@ from skerry.transfer.hardware import Lift
 _LEAST_LEAD_M = 4.0
 _LEAD_S = 2.0
 _POINTS_OF_A_CURVE = 32
-_LET_IT_DRIVE = ("NONE", "SINGLE")  # blocking types
+LET_IT_DRIVE = ("NONE", "SINGLE")  # blocking types
 _BASE_LEADS, _LONGEST_BASE_LEADS = 1.5, 3.0
 
 
@@ -181,6 +181,8 @@ class Order:
             start, end, edge = self._stops[index - 1].node, self._stops[index].node, self._stops[index].edge
             assert edge is not None
             actions = self._last_actions if index == len(self._stops) - 1 else ()
+            if self._chart.most_m_s < (edge.max_speed_m_s or math.inf):
+                edge = replace(edge, max_speed_m_s=self._chart.most_m_s)
             line = at_m_of(end) - at_m_of(start)
             curve_m = self._along_m[self._places[index]] - self._along_m[self._places[index - 1]]
             nodes.append(writer.node(end, 2 * index, cmath.phase(line), actions))
@@ -193,7 +195,7 @@ class Order:
             self._released, self._last_node = index, nodes[-1]
         for part in (*nodes, *edges):
             actions = cast(list[Body], part["actions"])
-            ids = (str(one["actionId"]) for one in actions if one["blockingType"] in _LET_IT_DRIVE)
+            ids = (str(one["actionId"]) for one in actions if one["blockingType"] in LET_IT_DRIVE)
             self._beside |= dict.fromkeys(ids, cast(int, part["sequenceId"]))
 
     @property
@@ -238,7 +240,7 @@ class Order:
                 # What has stopped it may keep it from the middle of its cell, so it turns where it is.
                 beside = replace(here, id=ids.new(Kind.START_NODE), cell=self.cells[1])
                 node = replace(beside, x=(at_m + onward).real, y=(at_m + onward).imag)
-        elif abs(off_m) <= ON_A_NODE_M and _faces(state, node):
+        elif abs(off_m) <= ON_A_NODE_M and faces(state, node):
             return [temporary if is_last else Waypoint(here, None)]
         start = Waypoint(replace(temporary.node, actions=()), None)
         return [start, Waypoint(node, Edge(ids.new(Kind.EDGE), node.cell, node.cell)), *stops[1:]]
@@ -254,5 +256,5 @@ def _from(here: Node, start: Node, stop: Waypoint) -> Waypoint:
     return Waypoint(stop.node, replace(stop.edge, trajectory=rest))
 
 
-def _faces(state: State, node: Node) -> bool:
+def faces(state: State, node: Node) -> bool:
     return node.theta is None or abs(math.remainder(state.theta - node.theta, math.tau)) <= FACING_RAD

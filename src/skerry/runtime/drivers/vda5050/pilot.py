@@ -8,7 +8,9 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell, Floor
+from skerry.model.orders import Order, Progress
 from skerry.model.ports import Disk, Docking, Route
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050 import diagnosis, dialect
@@ -17,10 +19,12 @@ from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart
 from skerry.runtime.drivers.vda5050.diagnosis import Diagnosis, Finding
 from skerry.runtime.drivers.vda5050.factsheet import Factsheet
+from skerry.runtime.drivers.vda5050.fitness import unfitness
 from skerry.runtime.drivers.vda5050.headway import Headway
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
 from skerry.runtime.drivers.vda5050.lifts import Lifts, Stage, Verdict
 from skerry.runtime.drivers.vda5050.polling import Polling
+from skerry.runtime.drivers.vda5050.relay import Relay
 from skerry.runtime.drivers.vda5050.state import Connection, State, read_state
 from skerry.runtime.drivers.vda5050.supervisor import Supervisor
 from skerry.runtime.drivers.vda5050.writer import Body, Topic, Writer
@@ -71,6 +75,8 @@ class Pilot:
         self._read_at_rest_from = inf
         self._lifted_at = deck.lift.cell if deck.lift else deck.cell
         self._has_worked = bool(deck.holds)
+        self._progress: Progress | None = None  # as last reported
+        self._is_in_a_lift = deck.lift is not None  # or has been given no other aim since
         self._first_heard_at = inf
         self._unreadable = ""  # as last logged
 
@@ -93,6 +99,12 @@ class Pilot:
             self._supervisor.order.is_void = True
         self._chart.floor, self._chart.headings_rad = floor, headings_rad or {}
         self._located = self._obstacles = None
+
+    def keep_to(self, speeds: SafeSpeeds) -> None:
+        """For a vehicle that has only a scanner. From now on it drives what is given to `release`."""
+        supervisor, self._chart.most_m_s, self._obstacles = self._supervisor, speeds.crawl_m_s, None
+        relay = supervisor.relay or Relay(speeds, self._chart, self._writer, self._lifts, self._polling)
+        supervisor.relay, relay.speeds = relay, speeds
 
     def on_message(self, topic: str, payload: bytes, now: float) -> None:
         try:
@@ -125,11 +137,18 @@ class Pilot:
         """The vehicle or the broker has gone, so the last state may no longer be true."""
         self._state, self.unheard_why = None, why or self.unheard_why
         self._lifts.on_upset()
+        if self._supervisor.relay:
+            self._supervisor.relay.on_lost()
 
     def follow(self, route: Route, now: float) -> Pose | None:
         return self.pursue(route[-1], now, route)
 
-    def pursue(self, aim: Aim, now: float, route: Route = ()) -> Pose | None:
+    def release(self, order: Order, aim: Aim, now: float) -> Pose | None:
+        assert self._supervisor.relay
+        self._supervisor.relay.take(order)
+        return self.pursue(aim, now, is_released=True)
+
+    def pursue(self, aim: Aim, now: float, route: Route = (), *, is_released: bool = False) -> Pose | None:
         state = None if self._polling.is_silent(now) else self._state
         self._ask(aim, now)
         if state and not self._lifts.latest:
@@ -137,7 +156,7 @@ class Pilot:
         cell = self._locate(state) if state and self._lifts.latest else None
         self._headway.watch(self._chart.floor, aim, cell, state, self._supervisor, now)
         if state and cell is not None:
-            pose, finding = self._steer(aim, route, cell, state, now)
+            pose, finding = self._steer(aim, route, cell, state, now, is_released=is_released)
         else:
             pose, finding = self._unsettled(halted=True), self.unheard_why
             pose = pose and replace(pose, is_unheard=state is None)
@@ -146,7 +165,25 @@ class Pilot:
                 finding = diagnosis.of_its_position(state, self._config.map_id, is_on_the_map=is_on_the_map)
         self._diagnosis.note(finding, state, now)
         self._want_a_reading_at_rest(pose, now)
+        if pose and (relay := self._supervisor.relay):
+            self._note_progress(relay, aim, cell, now, is_released=is_released)
+            return replace(pose, progress=self._progress)
         return pose
+
+    def _note_progress(
+        self, relay: Relay, aim: Aim, cell: Cell | None, now: float, *, is_released: bool
+    ) -> None:
+        """A lift may move the vehicle, and its place may be all that shows where the parcel went. So the
+        traffic pilot, which would drive it back, is not told of such a move while the lift is open."""
+        is_lifting = isinstance(aim, Lift) and not (is_released or self._supervisor.needs_the_pilot)
+        self._is_in_a_lift = self._is_in_a_lift if aim is None else is_lifting
+        state = self._state
+        if state is None or cell is None or self._cell is None or (is_lifting and self._progress):
+            return
+        if self._is_in_a_lift or cell != self._cell or not self._may_move:
+            self._progress = relay.progress_on(self._cell, state.theta)
+        else:
+            self._progress = relay.progress(state, now)
 
     def _want_a_reading_at_rest(self, pose: Pose | None, now: float) -> None:
         """A drop waits for a state that was made once the vehicle had stood for its sensor's lag."""
@@ -174,6 +211,8 @@ class Pilot:
         self._lifts.on_state(state, now)
         if self._supervisor.order:
             self._supervisor.order.on_state(state)
+        if self._supervisor.relay:
+            self._supervisor.relay.on_state(state, now)
         self._diagnosis.note_errors(state)
         self._diagnosis.note_shortfalls(set(self._writer.shortfalls()))
         self._located = None
@@ -191,14 +230,17 @@ class Pilot:
         """What in the factsheet or the layout rules out any work."""
         floor, writer = self._chart.floor, self._writer
         chutes = [self._chart.stop_at(floor.cell_of(station)) for station in floor.eject_ids]
-        return "; ".join([*writer.obstacles()] or islice(writer.parameters.confusions(chutes), 1))
+        relay = self._supervisor.relay
+        obstacles = [*writer.obstacles(), *(unfitness(writer.sheet, relay.speeds, floor) if relay else ())]
+        return "; ".join(obstacles or islice(writer.parameters.confusions(chutes), 1))
 
     def _locate(self, state: State) -> Cell | None:
         """The cell may be in an aisle that has been closed."""
         if self._located is None:
             order = self._supervisor.order
             has_worked = self._has_worked or bool(order) or not self._lifts.latest.startswith(UNKNOWN_LIFT)
-            ahead = order.base if order else ()
+            relay = self._supervisor.relay
+            ahead = order.base if order else relay.cells if relay else ()
             self._located = (self._chart.locate(state, ahead, self._lifted_at, has_worked=has_worked),)
         return self._located[0]
 
@@ -215,6 +257,7 @@ class Pilot:
         is_working = is_plugging or (state is not None and state.is_busy) or self._lifts.wanted_from < inf
         polling.wanted_from = min(self._read_at_rest_from, self._lifts.wanted_from + _ROUNDING_S)
         awaits_news = is_working or isinstance(aim, Lift) or self._supervisor.awaits_an_answer(now)
+        awaits_news |= self._supervisor.relay is not None and self._supervisor.relay.awaits_an_answer
         polling.step(state, latest, now, awaits_news=awaits_news)
 
     def _recall(self, state: State, now: float) -> None:
@@ -223,7 +266,7 @@ class Pilot:
             self._lifts.recall(state, now, echoes=self._polling.echoes)
 
     def _steer(
-        self, aim: Aim, route: Route, cell: Cell, state: State, now: float
+        self, aim: Aim, route: Route, cell: Cell, state: State, now: float, *, is_released: bool
     ) -> tuple[Pose | None, Finding | None]:
         # A vehicle that is starting may not know its load yet, and that must not pass for a delivery.
         delivers = isinstance(aim, Lift) and aim.delivers
@@ -235,7 +278,7 @@ class Pilot:
             aim.cell if isinstance(aim, Lift) else self._lifted_at if cell == self._lifted_at else None
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
-        halted = not state.takes_orders or (self._headway.is_blocked and not route)
+        halted = not state.takes_orders or (self._headway.is_blocked and not (route or is_released))
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
@@ -250,13 +293,18 @@ class Pilot:
         if not self._may_move:
             pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state, now)
         elif is_open:
-            done = self._supervisor.steer(aim, route, cell, state, now)
+            if is_released:
+                done = self._supervisor.pass_on(aim, cell, state, now)
+            else:
+                done = self._supervisor.steer(aim, route, cell, state, now)
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
             pose = replace(self._with_its_load(pose, aim, state, now), presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
             sight = self._headway.sight(followed, state, self._polling.heard_at)
             pose = replace(pose, sight=sight, is_at_a_door=self._supervisor.is_at_a_door(state))
         else:
+            if self._supervisor.relay:
+                self._supervisor.relay.on_lost()
             self._supervisor.steer(self._cell, (), cell, state, now)
         return pose, diagnosis.of_its_mode(state) or self._what_holds_it_up(state, now)
 

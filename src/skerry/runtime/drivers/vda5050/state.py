@@ -32,6 +32,10 @@ class ActionState(Struct, rename="camel"):
         return self.action_status not in ("FINISHED", "FAILED")
 
 
+class _Velocity(Struct):
+    vx: Finite | None = None  # forwards
+
+
 class _Battery(Struct, rename="camel"):
     battery_charge: Finite | None = None  # in percent
     charging: bool = False
@@ -81,6 +85,7 @@ class State(Struct, rename="camel"):
     safety_state: _Safety = _Safety()
     errors: tuple[VehicleError, ...] = ()
     agv_position: Position | None = None
+    velocity: _Velocity | None = None
     loads: tuple[_Load, ...] | None = None  # None: the vehicle can't tell
     battery_state: _Battery | None = None
     own_kind: Kind | None = None  # these two are read from its order's id

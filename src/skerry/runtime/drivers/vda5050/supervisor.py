@@ -9,6 +9,9 @@
 It doesn't ask why there is a gap. A lost message, a refusal, a route that was given up and a restart all look
 alike, and get the same again, as often as `attempts.py` allows. Later attempts vary: they cancel first, take
 another way, or stop the charging themselves. Only a lift needs more evidence, which `lifts.py` weighs.
+
+Where vehicles have only scanners, the traffic pilot gives the orders to drive (`relay.py`). The supervisor
+then moves a vehicle only on the node where it stands, or out of an aisle that has been closed.
 """
 
 from math import inf
@@ -21,8 +24,9 @@ from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
 from skerry.runtime.drivers.vda5050.lifts import Lifts, Stage
-from skerry.runtime.drivers.vda5050.order import Order
+from skerry.runtime.drivers.vda5050.order import Order, faces
 from skerry.runtime.drivers.vda5050.polling import Polling
+from skerry.runtime.drivers.vda5050.relay import Relay
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import ON_A_NODE_M, Body, Writer
 from skerry.transfer.hardware import Aim, Lift
@@ -43,6 +47,9 @@ class Supervisor:
     ) -> None:
         self.order: Order | None = None
         """The latest."""
+        self.relay: Relay | None = None
+        self.needs_the_pilot = False
+        """The vehicle is not where it has to lift."""
         self._orders = Attempts(1.0)
         self._chart, self._writer, self._lifts = chart, writer, lifts
         self._polling, self._charging = polling, charging
@@ -70,12 +77,14 @@ class Supervisor:
 
     def is_refused(self, now: float) -> bool:
         """Attempts also add up for a vehicle that takes each order, and is blocked."""
+        if self.relay and self.relay.failures >= _PLAIN_ATTEMPTS:
+            return True
         is_untaken = self.order is not None and not self.order.is_taken
         refusals = self._untaken - self.awaits_an_answer(now)
         return is_untaken and refusals >= _PLAIN_ATTEMPTS and self._orders.have_failed(_PLAIN_ATTEMPTS, now)
 
     def is_at_a_door(self, state: State) -> bool:
-        return self.order is not None and self.order.is_at_a_door(state)
+        return any(one.is_at_a_door(state) for one in (self.order, self.relay) if one)
 
     def has_reached(self, cell: Cell, state: State) -> bool:
         """Whether it is on the cell's node, or has reported that node where it stands.
@@ -93,9 +102,11 @@ class Supervisor:
 
     def steer(self, aim: Aim, route: Route, cell: Cell, state: State, now: float) -> bool:
         """True if the aim is reached and the vehicle stands still."""
+        turns = self._has_to_face_a_charger(aim, cell, state)
+        aim, self.needs_the_pilot = cell if turns else aim, False
         self._watch(aim, cell, state, now)
         is_busy = state.is_busy and not self._is_only_listed(state, now)
-        stays = aim is None or (aim == cell and self.has_reached(cell, state))
+        stays = aim is None or (aim == cell and self.has_reached(cell, state) and not turns)
         on_charger = stays and not is_busy and cell in self._chart.floor.chargers
         plugging = self._charging.step(state, now, on_charger=on_charger, leaves=not stays)
         if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
@@ -109,11 +120,32 @@ class Supervisor:
         if aim is None or (self._lifts.is_done(aim, state) if isinstance(aim, Lift) else stays):
             self._stand(plugging, cell, state, now)
             return not self.awaits_an_answer(now)
-        is_on_a_pad = self._works_while_charging and cell not in self._chart.floor.chargers
-        is_held_back = self._charging.holds_it_back(now) and not is_on_a_pad
-        if state.takes_orders and self._writer.may_order(now) and not is_held_back:
+        if state.takes_orders and self._writer.may_order(now) and not self._is_held_back(cell, now):
             self._set_off(aim, route, cell, state, now)
         return False
+
+    def pass_on(self, aim: Aim, cell: Cell, state: State, now: float) -> bool:
+        """In place of `steer`, while the traffic pilot drives. True if its order is done."""
+        assert self.relay
+        self._watch(aim, cell, state, now)
+        plugging = self._charging.step(state, now, on_charger=False, leaves=aim not in (None, cell))
+        if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
+            self._charging.send(plugging, action_at(self._chart.floor, cell, plugging), now)
+        if self._lifts.is_settling or self.awaits_an_answer(now):
+            return False
+        self.order = None
+        unplugging = None if self._is_held_back(cell, now) else lambda: self._unplugging(cell, state)
+        return self.relay.step(state, now, unplugging)
+
+    def _is_held_back(self, cell: Cell, now: float) -> bool:
+        is_on_a_pad = self._works_while_charging and cell not in self._chart.floor.chargers
+        return self._charging.holds_it_back(now) and not is_on_a_pad
+
+    def _has_to_face_a_charger(self, aim: Aim, cell: Cell, state: State) -> bool:
+        """The traffic pilot knows nothing of a charger's heading."""
+        if not self.relay or aim is not None or cell not in self._chart.floor.chargers or state.charging:
+            return False
+        return self.has_reached(cell, state) and not faces(state, self._chart.stop_at(cell))
 
     def _watch(self, aim: Aim, cell: Cell, state: State, now: float) -> None:
         """Only getting nearer is progress, so a vehicle that is sent to and fro runs out of attempts too."""
@@ -210,6 +242,10 @@ class Supervisor:
                 self._order_lift(aim, state, now)
             return
         goal = aim.cell if isinstance(aim, Lift) else aim
+        if self.relay and self._chart.floor.reachable[cell]:
+            self.needs_the_pilot = goal != cell or not self.has_reached(cell, state)
+            if self.needs_the_pilot:
+                return
         last = self.order if self.order and self.order.aim == goal and self._route == route else None
         if last and last.ran_out:
             if now < self._writer.ordered_at + _CROSSING_S:
@@ -279,6 +315,7 @@ class Supervisor:
     def _unplugging(self, cell: Cell, state: State) -> list[Body]:
         sheet, stop = self._writer.sheet, Kind.STOP_CHARGING
         is_needed = self._orders.count > _PLAIN_ATTEMPTS or not sheet.offers(stop, "INSTANT")
+        is_needed |= self.relay is not None and self.relay.failures > 0
         return (
             self._plugging(stop, cell) if state.charging and is_needed and sheet.offers(stop, "NODE") else []
         )

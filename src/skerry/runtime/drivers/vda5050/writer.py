@@ -110,12 +110,30 @@ class Writer:
         blocking = _strictest(self.sheet.action(kind) or ActionEntry(kind))
         return _action(kind, self.ids.new(kind), blocking, dict(layouts.parameters if layouts else ()))
 
-    def node(self, node: Node, sequence_id: int, travel_rad: float, actions: Sequence[Body] = ()) -> Body:
-        """`travel_rad` is the heading with which the vehicle would arrive."""
-        circle = {"a": ON_A_NODE_M, "b": ON_A_NODE_M, "theta": 0.0} if self._is_version_3 else ON_A_NODE_M
+    def node(
+        self,
+        node: Node,
+        sequence_id: int,
+        travel_rad: float,
+        actions: Sequence[Body] = (),
+        *,
+        within_m: float | None = None,
+    ) -> Body:
+        """`travel_rad` is the heading with which the vehicle would arrive. With `within_m` it may cut no
+        corner by more than that, where 0 means as exactly as it can."""
+        radius_m = ON_A_NODE_M if within_m is None else within_m
+        circle = {"a": radius_m, "b": radius_m, "theta": 0.0} if self._is_version_3 else radius_m
+        is_exact = within_m is not None and self.sheet.supports("allowedDeviationXY")
         optional = self._optional(
-            {"theta": None if node.theta is None else math.remainder(node.theta, math.tau)},
-            {"theta": travel_rad, "allowedDeviationXY": circle, "allowedDeviationTheta": FACING_RAD},
+            {
+                "theta": None if node.theta is None else math.remainder(node.theta, math.tau),
+                "allowedDeviationXY": circle if is_exact else None,
+            },
+            {
+                "theta": math.remainder(travel_rad, math.tau),
+                "allowedDeviationXY": circle,
+                "allowedDeviationTheta": 0.0 if is_exact else FACING_RAD,
+            },
         )
         return {
             "nodeId": self._checked(node.id),

@@ -1,0 +1,157 @@
+"""Vehicles that have only a scanner take their pilots' orders through the VDA 5050 driver."""
+
+import pytest
+
+from skerry.floors.layout import layout_of
+from skerry.model.vehicle_faults import VehicleFault
+from skerry.runtime.drivers.vda5050.writer import Writer
+from skerry.transfer.hardware import Lift
+from tests.pilot.wandering import Wanderers, drawn
+from tests.vehicles.solid_agv import DrivenFleet, SolidAgv
+from tests.world.floors import fleet_setup_of, open_rows
+
+EQUIPMENT = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]\n[scanner]\n"
+
+
+class Version3(SolidAgv):
+    version = 3
+
+
+def fleet_of(robots, side, air="none", kind=SolidAgv):
+    setup = fleet_setup_of(open_rows(side, side), f"fleet.robots = {robots}\n{EQUIPMENT}")
+    return DrivenFleet(setup, air, kind)
+
+
+@pytest.mark.parametrize(("air", "kind"), [("none", SolidAgv), ("good", Version3)])
+def test_a_crowd_never_touches_and_keeps_moving(air, kind):
+    fleet = fleet_of(16, 14, air, kind)
+    assert Wanderers(fleet).run(60) == []
+    assert min(vehicle.driven_m for vehicle in fleet.bodies.vehicles) > 3
+    orders = [order for robot in fleet.robots for order in robot.agv.orders]
+    assert any(edge.get("orientation", 0) > 3 for order in orders for edge in order["edges"])
+
+
+@pytest.mark.full
+def test_without_the_limits_on_edges_they_touch(monkeypatch):
+    edge = Writer.edge
+    monkeypatch.setattr(Writer, "edge", lambda *given: edge(*given) | {"maxSpeed": 1.5})
+    wanderers = Wanderers(fleet_of(40, 22))
+    assert any(wanderers.run(30) for _ in range(10))
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("on_tracks", [False, True], ids=["grids", "tracks"])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_other_floors_and_data_sheets(seed, on_tracks):
+    fleet = DrivenFleet(drawn(seed, on_tracks=on_tracks).setup)
+    assert Wanderers(fleet).run(60) == []
+    assert sum(vehicle.driven_m for vehicle in fleet.bodies.vehicles) > 2 * len(fleet.robots)
+
+
+def alone(kind=SolidAgv):
+    fleet = fleet_of(1, 12, kind=kind)
+    robot = fleet.robots[0]
+    floor, route = fleet.setup.floor, [robot.pilot.stop_cell]
+    lanes = layout_of(floor, fleet.setup.equipment).lanes
+    for _ in range(5):  # along the lanes
+        ways = [way for way in floor.ways_out(route[-1]) if way not in route]
+        route.append(max(ways, key=lambda way: lanes[floor.ground.move(route[-1], way), route[-1]]))
+    return fleet, robot, tuple(route)
+
+
+def test_a_cancel_is_confirmed_only_once_the_vehicle_stands():
+    fleet, robot, route = alone()
+    robot.route = route
+    assert fleet.advance(20, lambda: robot.agv.body.speed > 0.5)
+    robot.restart()
+    cancel = robot.pilot.order.id
+    assert fleet.advance(25, lambda: robot.pose is not None and robot.pose.progress.order == cancel)
+    assert not (robot.agv.body.speed or robot.agv.body.base)
+
+
+def test_a_cancel_that_never_arrives_is_never_confirmed():
+    class Deaf(SolidAgv):
+        def on_instant(self, action):
+            pass
+
+    fleet, robot, route = alone(Deaf)
+    robot.route = route
+    fleet.advance(30)
+    assert not robot.agv.orders
+    assert robot.wired.pilot.fault() is VehicleFault.REFUSES
+
+
+def test_it_arrives_although_messages_are_lost():
+    class Lossy(SolidAgv):
+        count = 0
+
+        def receive(self, topic, body):
+            self.count += topic == "order"
+            if topic != "order" or self.count % 2 == 0:
+                super().receive(topic, body)
+
+    fleet, robot, route = alone(Lossy)
+    robot.route = route
+    assert fleet.advance(60, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
+
+
+def test_an_order_that_the_last_will_has_cancelled_gets_no_update():
+    fleet, robot, route = alone()
+    robot.route = route
+    assert fleet.advance(20, lambda: robot.agv.body.speed > 0.5)
+    cancelled = robot.agv.order_id
+    robot.wired.kill()
+    robot.wired.disconnect()
+    fleet.advance(fleet.now + 0.1)
+    seen = len(robot.agv.orders)
+    robot.wired.connect()
+    assert fleet.advance(60, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
+    assert cancelled not in [order["orderId"] for order in robot.agv.orders[seen:]]
+
+
+def test_a_lift_is_done_only_once_it_has_been_made_at_its_cell():
+    fleet, robot, route = alone()
+    for lift in (Lift("a1", "pick", route[2], "induct-0"), Lift("a2", "drop", route[5], "eject-0")):
+        robot.lift, robot.pose = lift, None
+        assert fleet.advance(fleet.now + 40, lambda: robot.pose is not None and robot.pose.done)
+        assert robot.agv.lifts[-1] == (lift.action, lift.station)
+        assert robot.agv.body.cell == lift.cell
+    assert len(robot.agv.lifts) == 2
+
+
+def test_a_load_that_goes_on_the_way_to_its_chute_is_no_delivery():
+    fleet, robot, route = alone()
+    robot.lift, robot.pose = Lift("a1", "pick", route[0], "induct-0"), None
+    assert fleet.advance(20, lambda: robot.pose is not None and robot.pose.done)
+    robot.lift = Lift("a2", "drop", route[5], "eject-0")
+    assert fleet.advance(40, lambda: robot.pose.cell != route[0])
+    robot.agv.aboard = 0
+    assert fleet.advance(45, lambda: robot.pose.loaded is False)
+    assert robot.pose.handled_elsewhere
+    assert not robot.pose.done
+
+
+def listing(*names):
+    return {"protocolFeatures": {"optionalParameters": [{"parameter": name} for name in names]}}
+
+
+@pytest.mark.parametrize(
+    ("sheet", "words"),
+    [
+        (listing("orientation", "theta"), "no maxSpeed"),
+        (listing("maxSpeed", "theta"), "no orientation"),
+        (listing("maxSpeed", "orientation"), "no theta"),
+        ({"typeSpecification": {"navigationTypes": ["PHYSICAL_LINE_GUIDED"]}}, "physical line"),
+        ({"physicalParameters": {"speedMin": 0.3}}, "top_m_s"),
+        ({"physicalParameters": {"accelerationMax": 2.5}}, "accel_m_s2"),
+        ({"physicalParameters": {"decelerationMax": 1.0}}, "brake_m_s2"),
+        ({"physicalParameters": {"length": 1.1}}, "body_m"),
+    ],
+)
+def test_a_vehicle_that_cannot_keep_the_rules_is_refused(sheet, words, caplog):
+    fleet, robot, route = alone(type("Unfit", (SolidAgv,), {"factsheet": sheet}))
+    robot.route = route
+    fleet.advance(10)
+    assert robot.wired.pilot.fault() is VehicleFault.FACTSHEET
+    assert any(words in getattr(record, "why", "") for record in caplog.records)
+    assert not robot.agv.orders
