@@ -1,5 +1,7 @@
 """Vehicles that have only a scanner take their pilots' orders through the VDA 5050 driver."""
 
+from itertools import pairwise
+
 import pytest
 
 from skerry.floors.layout import layout_of
@@ -46,6 +48,19 @@ def test_other_floors_and_data_sheets(seed, on_tracks):
     fleet = DrivenFleet(drawn(seed, on_tracks=on_tracks).setup)
     assert Wanderers(fleet).run(60) == []
     assert sum(vehicle.driven_m for vehicle in fleet.bodies.vehicles) > 2 * len(fleet.robots)
+
+
+def test_a_vehicle_with_no_warning_field_is_not_sent_into_a_slow_one_ahead():
+    toml = f"fleet.speed_m_s = [1.5, 1.5]\n{EQUIPMENT}warning_field = false\n"
+    setup = fleet_setup_of(open_rows(14, 14), toml, [(0, 0), (1, 0)])
+    floor, lanes = setup.floor, layout_of(setup.floor, setup.equipment).lanes
+    rows = ([y * 14 + x for x in xs] for y in range(4, 10) for xs in (range(2, 12), range(11, 1, -1)))
+    row = next(row for row in rows if all(lanes[floor.ground.move(a, b), a] for a, b in pairwise(row)))
+    setup.start_cells, setup.speeds_m_s = row[:2], [1.5, 0.3]
+    fleet = DrivenFleet(setup, "good")
+    fleet.robots[0].route, fleet.robots[1].route = tuple(row[:-1]), tuple(row[1:])
+    assert fleet.advance(90, lambda: fleet.robots[0].pose.cell == row[-2])
+    assert not fleet.bodies.poses.protective_stops
 
 
 def alone(kind=SolidAgv):

@@ -86,14 +86,17 @@ class Neighbours:
             and any(cell in intent.stops_on for _, _, intent in self._naming(cell, standing, now))
         ]
 
-    def hold(self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool) -> bool:
-        """Whether another's base keeps a vehicle from entering the cell from `origin`. It may follow one that
-        has been told to leave, unless that is about to turn nearby, and swing its corners into its field."""
+    def hold(
+        self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool, follows: bool
+    ) -> bool:
+        """Whether another's base keeps a vehicle from entering the cell from `origin`. If it `follows`, it may
+        follow one that has been told to leave, unless that is about to turn nearby, and swing its corners
+        into its field."""
         for _, _, intent in self._naming(cell, self._heard(now), now):
             if cell not in (base := intent.base):
                 continue
             at = base.index(cell)
-            leaves = at < len(base) - 1 and intent.stands_since is None
+            leaves = follows and at < len(base) - 1 and intent.stands_since is None
             is_ahead = leaves and (base[at - 1] == origin if at else base[1] != origin)
             if is_ahead:
                 cells = (*base, *intent.next_cells)[max(at - 1, 0) : at + _NO_TURN + 1]

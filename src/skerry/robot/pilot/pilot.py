@@ -174,10 +174,11 @@ class Pilot:
             self._wanted, self._needs_since, self._free_since = (origin, cell), now, inf
         if self._standstills.yields(cell):
             return False
-        is_held, near = (
-            neighbours.hold(cell, origin, now, base.limits.turns, stands=not base.steps),
-            list[Cell](),
+        follows = base.limits.speeds.scanner.warning_field  # or else a slow one ahead would stop it hard
+        is_held = neighbours.hold(
+            cell, origin, now, base.limits.turns, stands=not base.steps, follows=follows
         )
+        near = list[Cell]()
         if not is_held and cell in base.limits.touching:
             own = self._own_cells()
             near = [one for one in base.limits.touching[cell] if one not in own]
