@@ -87,11 +87,11 @@ class Neighbours:
         ]
 
     def hold(
-        self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool, follows: bool
+        self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool, follows: bool = True
     ) -> bool:
-        """Whether another's base keeps a vehicle from entering the cell from `origin`. If it `follows`, it may
-        follow one that has been told to leave, unless that is about to turn nearby, and swing its corners
-        into its field."""
+        """Whether another's base keeps a vehicle from entering the cell from `origin`. If it `follows`, it
+        may follow one that has been told to leave, unless that is about to turn nearby, and swing its
+        corners into its field."""
         for _, _, intent in self._naming(cell, self._heard(now), now):
             if cell not in (base := intent.base):
                 continue
