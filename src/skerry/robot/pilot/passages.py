@@ -14,6 +14,7 @@ from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
 
 _REPEAT_S = 0.2
+_LOSSY_S = 5.0  # for so long after a request was lost, a step is spent on repeating the next in time
 _ANSWER_S = 0.8  # after this it creeps, and no longer waits for owners until one has answered
 _TURN_S = 1.5  # likewise, for a crossing that seems free while its owner says that another is passing
 
@@ -34,6 +35,7 @@ class Passages:
         self._request: _Request | None = None
         self._in_line: int | None = None  # the request that an owner has last told to wait
         self._hears_owners = True
+        self._lost_at = -inf
         self._was_wary = False  # in the last step that it has released
 
     @property
@@ -81,7 +83,9 @@ class Passages:
             number = self._holder.ask(step[1], limits.floor.ground.heading_after(*step))
             if number is not None:
                 self._request = _Request(step, number, request.since if request else now, now)
-                self.has_news = True
+                self.has_news, self._lost_at = True, now if request else self._lost_at
+                if self._hears_owners and now < self._lost_at + _LOSSY_S:
+                    self._alarm.is_past(now + _REPEAT_S)
 
     def withdraw(self) -> None:
         if self._request:
