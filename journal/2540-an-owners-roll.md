@@ -46,5 +46,6 @@ On a hall with 12 robots and 8 owners, an owner granted again 5.5 to 23 s after 
 ## What failed
 
 - A call that went through a robot's last hearer had no way back, since only a search routed replies. Every question now travels as a search.
+- A mute robot's request reached an owner beside a `Done` that it had said at a dock. It then kept that grant until its next dock. Requests that come by dock are now dropped.
 - A robot held only two calls at once. After a power cut seven owners called it, and they took turns.
 - A vehicle that stood behind a dead robot kept one step released, and so never answered. It now cancels that step when a call waits for it.

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
-from skerry.grants.messages import Call
+from skerry.grants.frames import NO_DIGEST
+from skerry.grants.messages import Ask, Call, Done, Grant, Report
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
@@ -104,6 +105,29 @@ def test_an_owner_calls_the_holders_that_it_hears_if_every_station_has_lost_its_
     site.suffer("crash", site.setup.stations, 0.2, disk="empty")
     assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
     assert robot in site.owner(owner).roll_call.missing and site.run(30, site.all_grant)
+
+
+def test_a_request_that_comes_by_dock_is_not_granted_even_beside_a_done():
+    site = SiteOfCrossings()
+    assert site.run(20, site.all_grant)
+    site.suffer("pause", site.setup.robots)
+    site.run(2)
+    taken = {grant.cell for grant in site.open_grants()}
+    cell, port = min(site.terms.cells_of[CALLER] - taken), site.node(0).beacons
+    port.send(
+        b"",
+        Report(0, site.terms.plan, (Ask(1, cell, 0),), (Done(0, cell),)),
+        now := site.simulation.hosts[0].clock(),
+    )
+    frame, station = port._frame(NO_DIGEST, now), site.simulation.hosts[CALLER]
+
+    def is_granted():
+        return Grant(0, 1, cell) in site.open_grants()
+
+    station.call(lambda node, now: node.on_dock(frame, now))
+    assert not site.run(1, is_granted)
+    station.call(lambda node, now: node.step(now, [frame]))
+    assert site.run(1, is_granted)
 
 
 def test_a_holder_that_falls_mute_gives_its_grant_back_at_a_dock():

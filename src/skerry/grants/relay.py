@@ -61,8 +61,7 @@ class Relay:
         asks_here = False
         if report is not None:
             crossings, me = self.terms.crossings, self._me
-            # A robot that is heard only at docks would keep its grant until the next dock.
-            asked = [] if at_dock else [ask.cell for ask in report.asks]
+            asked = [ask.cell for ask in report.asks]
             for cell in asked + [done.cell for done in report.dones if done not in self._dones]:
                 owner = crossings.owners.get(cell)
                 if owner is not None and (at_dock or me in (owner, crossings.relays.get(cell))):

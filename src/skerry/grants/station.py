@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from math import inf
 
 from msgspec import DecodeError
+from msgspec.structs import replace
 
 from skerry.grants import wire as wired
 from skerry.grants.beacons import report_in
@@ -146,6 +147,8 @@ class TrafficStation:
             except DecodeError:
                 self._context.recorder.count("traffic_malformed")
                 continue
+            if at_dock and report:  # a robot with no radio would keep a grant until its next dock
+                report = replace(report, asks=())
             self._search.on_heard(robot, self._me, now)
             if report and self.ownership:
                 self.ownership.overhear(report, now)
