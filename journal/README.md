@@ -33,6 +33,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [360](360-crowds-anywhere.md) A crowd is known by what a robot meets.
 - [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 - [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
+- [2581](2581-what-a-robot-still-costs.md) What a robot still costs, and why a step is no cheaper.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
