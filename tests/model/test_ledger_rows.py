@@ -153,7 +153,8 @@ def test_the_largest_messages_fit() -> None:
         RelayedAnswer(node, big, Report(node, (task,) * TASKS_A_MESSAGE, (), state=chute)),
         ServiceStates(True, (ServiceState(node, count),) * SERVICE_STATES_A_MESSAGE),
     ):
-        assert len(msgpack.encode(message)) <= BODY_BYTES
+        unused = _ROW_BYTES_A_MESSAGE - sum(len(msgpack.encode(one)) for one in batch)
+        assert len(msgpack.encode(message)) + unused * (getattr(message, "rows", ()) == batch) <= BODY_BYTES
 
 
 def test_a_delivery_wins_a_join_with_every_other_outcome() -> None:
