@@ -21,9 +21,11 @@ from tests.world.floors import fleet_setup_of
 class Site(Failpoints):
     """Its one belt tracks its parcels, and its chute has no sensor. `in_the_first_pick` gets the robot."""
 
+    rows = ("E.....S", ".......")
+
     def __init__(self, toml, in_the_first_pick, *, load_sensors):
         self._strike, self._load_sensors = in_the_first_pick, load_sensors
-        setup = fleet_setup_of(["E.....S", "......."], f"drain_s = 200\n{toml}", [(0, 0), (3, 0)])
+        setup = fleet_setup_of(self.rows, f"drain_s = 200\n{toml}", [(0, 0), (3, 0)])
         self.simulation = Simulation(setup, STRATEGY, MemoryWriter, HASTY, self)
         self.controller = Controller(self.simulation, Kind.INDUCT, 0.0, 0.0)
 
@@ -141,3 +143,39 @@ def test_a_parcel_that_never_comes_to_a_station_with_no_mirror_ends_no_robot(gat
     (outcome,) = LateSite(Sensors(scanner=False, gate=gate, tracks=True), travel_ms=None).outcomes().values()
     assert outcome.startswith("undeliverable")
     expect(outcome == "undeliverable (no_robot)", outcome)
+
+
+class FifoSite(SiteWithoutAScanner):
+    """Its first belt has mirrors, and gets two parcels. Its chute has a sensor, and no vehicle has one."""
+
+    rows = ("E.....S", ".......", "..E.E..")
+    loses_belt_files = True
+
+    def __init__(self, in_the_first_pick):
+        bursts = ", ".join(f"{{at_s = {at_s}, tasks = 1, induct_zipf = 9}}" for at_s in (1, 1.1))
+        toml = f"seed = 3\nduration_s = 2\nstations.belt = 'fifo'\nburst = [{bursts}]"
+        super().__init__(toml, in_the_first_pick, load_sensors=False)
+
+    def sensors(self, node):
+        return super().sensors(node)._replace(gate=True)
+
+
+@pytest.mark.parametrize(
+    ("can_tell", "disk", "down_s"),
+    [(True, "empty", 30), (True, "empty", 100), (False, None, 0)],
+)
+def test_a_head_that_an_unseen_pick_has_missed_is_not_given_to_the_next(monkeypatch, can_tell, disk, down_s):
+    """Bug 2700. A controller that restarts gives the first pick nothing."""
+
+    def strike(robot):
+        site.controller.restart(5)
+        if disk:
+            site.simulation.inject(FaultSpec(kind="crash", for_s=down_s, disk=disk), [Kind.INDUCT])
+
+    for question in () if can_tell else ("has_passed", "is_waiting"):
+        monkeypatch.setattr(Controller, question, lambda *_: None)
+    site = FifoSite(strike)
+    outcomes, history = site.outcomes(), site.simulation.writer.history()
+    assert not history.of(events.Mispick)
+    assert [one.task for one in history.of(events.Divert)] == ["P000000"]
+    assert outcomes == {"P000000": "undeliverable (unconfirmed)", "P000001": "delivered"}

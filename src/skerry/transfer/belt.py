@@ -247,6 +247,13 @@ class InterlockedBelt:
         if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
             self._line.take_off(task, place)
 
+    def divert_if_missed(self, task: str) -> None:
+        """A conveyor does nothing to a parcel that has left. A head scanner would show one that has not, and
+        a blind stand waits for proof."""
+        is_unscanned = self._context.equipment.is_fifo and self._conveyor.scan_head() is None
+        if is_unscanned and not (self.goes_by_order() or task in self._line.places):
+            self._line.take_off(task, 0)
+
     def head(self) -> Label | None:
         in_doubt = (entry.label for entry in self._doubts.values() if not entry.is_past)
         return self._line.head((*in_doubt, *self._waiting.values()), self._diverted)

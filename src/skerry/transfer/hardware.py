@@ -70,8 +70,10 @@ class Conveyor(Gate, Protocol):
         """
 
     def divert(self, task: str) -> None:
-        """Takes a parcel off for a person to deal with. A first-in, first-out belt is told so only for the
-        parcel that `scan_head` has just shown. The task is empty if that can't be read."""
+        """Takes a parcel off for a person to deal with. It does nothing if that parcel has left.
+
+        A first-in, first-out belt is told so only for the parcel that `scan_head` has just shown, or else for
+        the first in the order of admission. The task is empty if the head can't be read."""
 
 
 class Profile(NamedTuple):

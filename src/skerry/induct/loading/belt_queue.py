@@ -18,6 +18,7 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
 from collections.abc import Iterable, Sequence
 from itertools import takewhile
 from math import inf
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -33,6 +34,7 @@ from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
 from skerry.ledger.replica import Replica
+from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext
@@ -122,6 +124,8 @@ class BeltQueue:
         self._unlisted = forgotten_diversions(
             self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
         )
+        picked = (row for row in self._ledger.rows.values() if row.picked)
+        self._divert_if_missed(max(picked, key=attrgetter("serial"), default=None))
         labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
         tasks = [label.task for label in labels]
         self.scanned_at_start = self._belt.scanned()
@@ -166,6 +170,7 @@ class BeltQueue:
         if task in self._loadings.in_doubt:
             self._loadings.on_change(row)
             return
+        self._divert_if_missed(row)
         if task not in self.parcels and committed and row.open and not row.picked:
             self._admit(row, now)
         elif task not in self.parcels and is_unlisted and has_ended_on_the_belt(row):
@@ -179,6 +184,10 @@ class BeltQueue:
             if committed and not committed.open:
                 self._belt.divert(task)
                 del self.parcels[task]
+
+    def _divert_if_missed(self, row: Row | None) -> None:
+        if row and row.picked and Evidence.SEEN not in row.evidence:
+            self._belt.divert_if_missed(row.task)
 
     def review(self, now: float, *, in_halt: bool = False) -> None:
         for task in list(self.parcels):
@@ -260,6 +269,7 @@ class BeltQueue:
         return self.parcels.pop(task)
 
     def on_pickup(self, loading: Loading, now: float) -> None:
+        self._divert_if_missed(self._ledger.rows.get(loading.task))  # before the next loading can start
         self.pace.on_pickup(loading, now)
         for other, parcel in list(self.parcels.items()):
             parcel.on_pickup(loading.rank_s)
