@@ -7,7 +7,7 @@ import pytest
 
 from skerry.floors.layout import Role
 from skerry.robot.traffic import road_map_of
-from skerry.robot.traffic.passages import Light
+from skerry.floors.layout.timetables import Light
 from tests.layout.rules import reached
 from tests.traffic.drivers import Fleet
 from tests.traffic.test_navigator import AT_THE_DOOR, CROWD, DEAD_END, DOOR, HALL

@@ -17,6 +17,7 @@ nearby, and robots that still have the earlier plan agree with the others everyw
     one_way    says which moves are allowed at all
 
 `guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
+`timetables` times the lights of the passages that are used both ways.
 `crossings` says where a vehicle that has only a scanner must creep.
 """
 

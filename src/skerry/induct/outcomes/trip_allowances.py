@@ -5,6 +5,7 @@ from math import inf
 
 from skerry.floors import guard
 from skerry.floors.layout.capacity import usual_pace
+from skerry.floors.layout.timetables import passages_of
 from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -23,6 +24,7 @@ _DETOUR_SHARE = 0.25
 _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 _BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
+_PERIODS = 4  # of the slowest light, since a carrier may miss some greens
 
 _DRIVES_KEPT = 256  # each takes a search of the floor, and a waiting carrier is heard again and again
 
@@ -36,6 +38,10 @@ class TripAllowances:
 
     def on_plan(self) -> None:
         self._drive_between_s = lru_cache(_DRIVES_KEPT)(self._context.travel.between_s)
+        self._at_lights_s, context = 0.0, self._context
+        if context.equipment.is_solid:
+            period_s = passages_of(context.floor, context.equipment).longest_period_s(context.handling_s)
+            self._at_lights_s = _PERIODS * period_s
 
     def first_timer(self, row: Row, now: float) -> CarrierTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
@@ -142,7 +148,7 @@ class TripAllowances:
         if self._context.equipment.is_solid:
             trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
             pace = usual_pace(self._context.equipment, self._context.floor.cell_m, 0.0)
-            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s)
+            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s)
         overdue_s = trip_s + config.overdue_s
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)

@@ -5,9 +5,8 @@ manoeuvres   what they have in common; driving off, and leaving a jam
 rests        parking, or driving round where there is no parking
 errands      what a job asks for: a charger, or any other place that takes one robot
 visit        lines and berths
-passages     the passages that are used both ways, and the timetables of their lights
 lights       when a robot stops for a light, waits in its line, or comes back later
-meetings     who turns round when two meet in such a passage
+meetings     who turns round when two meet in a passage
 driver       follows one route, notices when it is blocked, and finds a way round
 obstacles    which robots in its way it takes to stay there
 trail        since when a robot has got nowhere

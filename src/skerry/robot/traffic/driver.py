@@ -18,9 +18,9 @@ from msgspec.structs import replace
 from skerry.floors.floor import Cell
 from skerry.floors.ground import ANY_HEADING
 from skerry.floors.layout import BARRED, STEP_COST, Role
+from skerry.floors.layout.timetables import Entry
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.obstacles import Obstacles
-from skerry.robot.traffic.passages import Entry
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.trail import Trail
 

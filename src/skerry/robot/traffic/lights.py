@@ -1,4 +1,4 @@
-"""How one robot keeps to the lights that `passages` times, and to its turn in their lines.
+"""How one robot keeps to the lights that `floors.layout.timetables` times, and to its turn in their lines.
 
 A robot heeds a light only for some minutes after it has met another there, in the passage or in its line.
 So a passage that is seldom used costs nobody a wait.
@@ -13,14 +13,15 @@ from math import ceil, inf
 from typing import NamedTuple
 
 from skerry.floors.floor import Cell
+from skerry.floors.layout import Role
+from skerry.floors.layout.timetables import Entry, Light
 from skerry.model.ports import NodeContext
 from skerry.net.radio.logical_clock import LogicalClock
 from skerry.robot.traffic.driver import Driver
-from skerry.robot.traffic.passages import Entry, Light
 
 _LINE = 8  # cells
 _NEAR = 3  # cells before a door, from which a robot goes on green without stopping first
-_HEEDED_S = 600.0
+_HEEDED_S = 900.0
 _LONGEST_WAIT_S = 52.0
 _TOO_FAR_OFF_S = 40.0  # it doesn't even drive up to a line whose green comes later than this
 _EARLY_S = (10.0, 25.0)  # for a door's green
@@ -81,6 +82,8 @@ class Lights:
         entry = next((entry for entry in driver.entries if entry.halt >= driver.at), None)
         if entry is None or (ahead := entry.halt - driver.at) > _LINE or driver.here in self._passages.inside:
             return None
+        if driver.blocker is not None and not self._may_be_in_line(driver.blocker):
+            return None
         light = self._light(entry)
         if driver.blocker is not None and ahead < _NEAR:
             if driver.is_past(driver.blocked_at + light.gap_s):
@@ -90,11 +93,15 @@ class Lights:
         if not self._heeds(entry) or (not ahead and self._is_let_in(entry)):
             return None
         if driver.blocker is not None:
+            self._heeded_until[entry.mouth] = driver.now + _HEEDED_S
             return self._behind_others(entry, light, ahead)
         wait_s = light.wait_s(self._clock_s, 0)
         if (ahead or not driver.stands) and wait_s < _TOO_FAR_OFF_S:
             return None
         return Wait(inf) if self._may_wait_until(driver.now + wait_s) else self._come_back(entry, light)
+
+    def _may_be_in_line(self, cell: Cell) -> bool:
+        return cell not in self._passages.kept_clear and self._driver.road_map.roles[cell] != Role.PARKING
 
     def _behind_others(self, entry: Entry, light: Light, ahead: int) -> Wait | ComeBack:
         driver = self._driver

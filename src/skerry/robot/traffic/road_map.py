@@ -9,20 +9,17 @@ from functools import lru_cache
 
 import numpy as np
 from msgspec import UNSET
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from skerry.floors.floor import Floor
 from skerry.floors.layout import BARRED, STEP_COST, Role, layout_of
-from skerry.floors.layout.capacity import Pace, usual_pace
+from skerry.floors.layout.capacity import usual_pace
 from skerry.floors.layout.guidance import Guidance, guidance_rounds
+from skerry.floors.layout.timetables import passages_of
 from skerry.model.equipment import Equipment
-from skerry.model.safe_speeds import SafeSpeeds
-from skerry.robot.traffic.passages import Passages
 from skerry.robot.traffic.router import UNLAWFUL, Router
 
 _OUT_OF_LINE = 30 * STEP_COST
-_CREEP_S = 1.5  # is added to each drive of a vehicle with a scanner
 _BOTTLENECK_SHARE = 0.12
 """A cell is a bottleneck if robots pass it so often for each parcel, for then they have few other ways."""
 _NEAR_CELLS = 5
@@ -44,7 +41,7 @@ class RoadMap:
         self.bay_at = {floor.cell_of(station): bay for station, bay in layout.bays.items()}
         """By its station's cell."""
         self.pace = usual_pace(equipment, floor.cell_m, 0.0)
-        self.passages = Passages(floor, layout, _in_passages(self.pace))
+        self.passages = passages_of(floor, equipment)
         self.narrow = {cell for block in layout.blocks for cell in block.cells}
         """Where a robot that stands can't be passed, or those behind it can't back out."""
         self.narrow.update(cell for bay in layout.bays.values() if bay.is_a_loop for cell in bay.cells)
@@ -95,18 +92,6 @@ class RoadMap:
             costs[self.ground.move(origin, goal), origin] += _OUT_OF_LINE
         marked = np.minimum(costs, UNLAWFUL - 2) + UNLAWFUL * ~self.lawful
         return np.where(costs >= BARRED, BARRED, marked).astype(np.uint16)
-
-
-def _in_passages(pace: Pace) -> Pace:
-    """That of the slowest vehicle, where two may meet head on. All robots time the lights by it."""
-    equipment = pace.equipment
-    assert equipment.traffic is not UNSET
-    if equipment.traffic.slowest_m_s is not UNSET:
-        pace = replace(pace, speed_m_s=equipment.traffic.slowest_m_s)
-    if equipment.scanner is UNSET:
-        return pace
-    speed_m_s = min(pace.speed_m_s, SafeSpeeds.of(equipment).head_on_m_s)
-    return replace(pace, speed_m_s=speed_m_s, sense_s=_CREEP_S)
 
 
 @lru_cache(maxsize=4)

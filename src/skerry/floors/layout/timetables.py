@@ -6,16 +6,23 @@ a station in it admits one robot in each green. One that only leads to chargers 
 """
 
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import pairwise
 from math import ceil
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from skerry.floors.floor import Cell, Floor
-from skerry.floors.layout import Block, Mouth, Rule, TrafficLayout
-from skerry.floors.layout.capacity import Pace
+from skerry.floors.layout import Block, Mouth, Rule, TrafficLayout, layout_of
+from skerry.floors.layout.capacity import Pace, usual_pace
+from skerry.model.equipment import Equipment
+from skerry.model.safe_speeds import SafeSpeeds
 
 _LEAST_GREEN_S = 15.0
 _KEPT_CLEAR = 3  # steps
+_CREEP_S = 1.5  # is added to each drive of a vehicle with a scanner
 _SLACK_S = 0.5  # by which clocks may differ
 _LARGEST_POCKET = 30  # cells
 
@@ -51,7 +58,7 @@ class Entry(NamedTuple):
     last: Cell  # of the passage, on this route
 
 
-class Passages:
+class TwoWayPassages:
     def __init__(self, floor: Floor, layout: TrafficLayout, pace: Pace) -> None:
         self._floor, self._layout, self.pace = floor, layout, pace
         blocks = [block for block in layout.blocks if block.rule is not Rule.ONE_WAY]
@@ -107,6 +114,10 @@ class Passages:
         if key not in self._lights:
             self._lights[key] = self._time(entry, handling_s)
         return self._lights[key]
+
+    def longest_period_s(self, handling_s: float) -> float:
+        lights = (self.light(Entry(0, gate, gate), handling_s) for gate in self._lit)
+        return max((light.period_s for light in lights), default=0.0)
 
     def _bars_an_exit(self, cell: Cell) -> bool:
         cells = cell, *self._floor.ground.touching.get(cell, ())
@@ -212,3 +223,22 @@ class Passages:
             if len(reached) > _LARGEST_POCKET + 1:
                 break
         return reached[1:]
+
+
+@lru_cache(maxsize=4)
+def passages_of(floor: Floor, equipment: Equipment) -> TwoWayPassages:
+    """Those of a site with solid robots. All parts of a process share them."""
+    pace = _in_passages(usual_pace(equipment, floor.cell_m, 0.0))
+    return TwoWayPassages(floor, layout_of(floor, equipment), pace)
+
+
+def _in_passages(pace: Pace) -> Pace:
+    """That of the slowest vehicle, where two may meet head on. All robots time the lights by it."""
+    equipment = pace.equipment
+    assert equipment.traffic is not UNSET
+    if equipment.traffic.slowest_m_s is not UNSET:
+        pace = replace(pace, speed_m_s=equipment.traffic.slowest_m_s)
+    if equipment.scanner is UNSET:
+        return pace
+    speed_m_s = min(pace.speed_m_s, SafeSpeeds.of(equipment).head_on_m_s)
+    return replace(pace, speed_m_s=speed_m_s, sense_s=_CREEP_S)
