@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from skerry.floors.layout import Role
-from skerry.robot.traffic import road_map_of
 from skerry.floors.layout.timetables import Light
+from skerry.induct.config import InductConfig
+from skerry.induct.outcomes.trip_allowances import TripAllowances
+from skerry.model.ports import NodeContext
+from skerry.robot.traffic import road_map_of
 from tests.layout.rules import reached
 from tests.traffic.drivers import Fleet
 from tests.traffic.test_navigator import AT_THE_DOOR, CROWD, DEAD_END, DOOR, HALL
@@ -82,3 +85,12 @@ def test_every_road_cell_that_may_be_entered_has_a_way_out_that_avoids_chargers_
     backwards = [(cell + floor.strides[move], cell) for move, cell in lawful]
     leads_there = reached(floor.ejects[0], backwards, {*layout.parking, *layout.chargers})
     assert leads_there >= {cell for cell, _ in backwards if layout.roles[cell] == Role.ROAD}
+
+
+def test_a_ledger_allows_a_carrier_for_several_periods_of_a_slow_light():
+    def late_s(rows):
+        setup = Fleet(rows, [(4, 4)], f"fleet.speed_m_s = [0.5, 0.5]\n{LINE}").setup
+        context = NodeContext(0, setup.floor, 3.0, b"", None, None, None, None, None, setup.equipment)
+        return TripAllowances(context, None, InductConfig(hosts=())).timer(0.0, 0.0).late_at
+
+    assert late_s(CORRIDOR) > late_s(HALL) + 500

@@ -27,7 +27,7 @@ _TOO_FAR_OFF_S = 40.0  # it doesn't even drive up to a line whose green comes la
 _EARLY_S = (10.0, 25.0)  # for a door's green
 _LEGS_AWAY = 8  # the shortest absence that is long enough to park
 _FIRST_SKIPS, _LIKE_LAST_TIME = 1, 0.5
-"""With a new ticket it lets so many greens pass, and this share of those that it missed last time."""
+"""With a new ticket it lets so many greens pass, or this share of those that it missed last time."""
 _GREENS_A_PLACE = 2  # for each so many that it has missed, it may stand one place further back
 _EARLIEST, _LATER_IF_NEW, _SENIOR_AFTER = 0.8, 1.2, 8  # two shares of a period, and greens
 _ROUNDING_S = 1e-3
@@ -132,7 +132,7 @@ class Lights:
         if not light.admits_one:
             early_s = driver.random.uniform(*_EARLY_S)
             return ComeBack(to_green_s - (early_s if to_green_s - early_s > least_s else 0.0))
-        skips = round(_FIRST_SKIPS + _LIKE_LAST_TIME * self._last_missed.get(entry.mouth, 0.0))
+        skips = max(_FIRST_SKIPS, int(_LIKE_LAST_TIME * self._last_missed.get(entry.mouth, 0.0)))
         greens = skips * is_new - _EARLIEST + _LATER_IF_NEW / (1 + self._missed(entry) / _SENIOR_AFTER)
         away_s = to_green_s + greens * light.period_s
         return ComeBack(away_s + max(0, ceil((least_s - away_s) / light.period_s)) * light.period_s)

@@ -36,7 +36,7 @@ _AWAY_FROM_A_JAM_S = (6.0, 18.0)
 _PATIENCE_S, _IN_A_CROWD_S = 15.0, 8.0  # of getting nowhere, before a robot that is blocked leaves
 _A_CROWD = 3  # hold-ups
 _AT_A_BUSY_STATION_S = 6.0  # a crowd there shuts in those that want to leave
-_BLOCKED_LEGS, _BLOCKED_LEGS_IF_RESTING = 0.5, 2
+_BLOCKED_LEGS, _BLOCKED_LEGS_IF_DUE_BACK = 0.1, 2  # leaving could cost it its green
 _DITHERING_S = 25.0  # of getting nowhere, with nobody in its way
 _LEGS_AFTER_A_MEETING = 7
 _HELD_UP_AFTER_S = 5.0
@@ -266,8 +266,10 @@ class TrafficNavigator:
         top = self._stack[-1]
         if driver.blocker is None or top.is_settled or isinstance(top, LeaveJam):
             return None
-        blocked_s = driver.pace.leg_s * (_BLOCKED_LEGS_IF_RESTING if isinstance(top, Rest) else _BLOCKED_LEGS)
-        patience_s = self._jitter * _patience_s(driver, top)
+        blocked_s = driver.pace.leg_s * (
+            _BLOCKED_LEGS_IF_DUE_BACK if isinstance(top, RestUntil) else _BLOCKED_LEGS
+        )
+        patience_s = self._jitter * _patience_s(driver, top, is_awaited=self._was_awaited)
         stuck_since = max(driver.stuck_since, self._in_line_at)
         if not driver.is_past(max(stuck_since + patience_s, driver.blocked_at + blocked_s)):
             return None
@@ -281,13 +283,11 @@ class TrafficNavigator:
         return LeaveJam(driver)
 
 
-def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
-    is_busy = driver.road_map.is_near_a_bottleneck[driver.here]
-    if (
-        isinstance(manoeuvre, Visit)
-        and manoeuvre.is_short_of_its_line
-        and (is_busy or not manoeuvre.turns.awaited)
-    ):
+def _patience_s(driver: Driver, manoeuvre: Manoeuvre, *, is_awaited: bool) -> float:
+    is_near = isinstance(manoeuvre, Visit) and manoeuvre.is_short_of_its_line
+    if not is_awaited:
+        return _AT_A_BUSY_STATION_S if is_near or driver.hold_ups > 1 else _PATIENCE_S
+    if is_near and driver.road_map.is_near_a_bottleneck[driver.here]:
         return _AT_A_BUSY_STATION_S
     return _IN_A_CROWD_S if driver.hold_ups >= _A_CROWD else _PATIENCE_S
 

@@ -16,7 +16,9 @@ _LONG_REST_S = 15.0
 _LEGS_TO_START, _LONGER_IF_LATE = 4, 5
 """The longer it has taken to get out of a crowd, the thicker that is, and the longer the rest after it."""
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
-_ROAD_CHOICES, _MORE_EACH_SECOND = 40, 4  # of the nearest cells of the road, and by the rest's length
+_ROAD_CHOICES = 40  # of the nearest cells of the road
+_MORE_EACH_SECOND = 4  # choices, by the length of the rest
+_FURTHEST_S = 55.0  # beyond the nearest. That is less than it costs to pass a robot in a passage
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
 _ON_THE_ROAD_S = 25.0
@@ -98,12 +100,18 @@ class Rest(Manoeuvre):
             return None
         if road_map.roles[driver.here] == Role.PARKING and driver.stands:
             return driver.here
-        is_long = driver.state.deck is None and self._until > driver.now + _LONG_REST_S
-        for count in _FAR_SEARCHES[: 1 + is_long + (not self._has_an_errand)]:
+        left_s = self._until - driver.now
+        searches, choices = _FAR_SEARCHES[:1], _CHOICES * (1 + len(self._tried)) ** 2
+        if not self._has_an_errand:
+            searches = _FAR_SEARCHES
+        elif driver.state.deck is None and left_s > _LONG_REST_S:  # a herd must spread, or it fills the aisle
+            searches, choices = _FAR_SEARCHES[1:2], choices + int(_MORE_EACH_SECOND * left_s)
+        for count in searches:
             reached = driver.ways_out(count, passes_lights=count > NEARBY and not self._has_an_errand)
             cells = [cell for cell in reached if road_map.roles[cell] == Role.PARKING]
             if cells := [cell for cell in cells if not (cell in self._tried or driver.has_seen(cell))]:
-                return driver.random.choice(cells[: _CHOICES * (1 + len(self._tried)) ** 2])
+                limit_s = reached[cells[0]] + _FURTHEST_S
+                return driver.random.choice([cell for cell in cells[:choices] if reached[cell] <= limit_s])
         return None
 
     def _road_cell(self) -> Cell:
