@@ -101,7 +101,8 @@ class Rest(Manoeuvre):
         if road_map.roles[driver.here] == Role.PARKING and driver.stands:
             return driver.here
         left_s = self._until - driver.now
-        searches, choices = _FAR_SEARCHES[:1], _CHOICES * (1 + len(self._tried)) ** 2
+        searches: tuple[int, ...] = _FAR_SEARCHES[:1]
+        choices = _CHOICES * (1 + len(self._tried)) ** 2
         if not self._has_an_errand:
             searches = _FAR_SEARCHES
         elif driver.state.deck is None and left_s > _LONG_REST_S:  # a herd must spread, or it fills the aisle
