@@ -66,7 +66,8 @@ class RebalancingConfig:
     out_of_touch_s: float = 5.0
     """A robot may give up a claim for a better target if it has not heard the station for this long."""
     reach: int = 40
-    """A node passes on adverts about this many of the nearest stations."""
+    """A node passes on adverts about this many of the nearest stations. With 20, a robot of real-peak.toml
+    sends 22% fewer bytes, but poor-radio.toml's belt wait trebles (journal 2620)."""
 
     # Advice.
     advised_docks: int = 5
