@@ -42,6 +42,21 @@ Beacons in the wave's own step save one step a second. But they collide, hellos 
 
 Half of the nodes have a record after 0.25 s, and 99% after 0.31 s. The rest of the latency is the last node's.
 
+## Whole simulations
+season.toml from second 40 to 80, on one seed, took 13.1 steps a second, which includes 1.5 for the vehicle and the dock. Allocation p99 was 0.51 s, and 92% of claims were kept. Before, other seeds had 24 steps, 0.44 s and about 90%.
+
+The next table is 400 robots on a third of the hall, with 11,000 parcels an hour, from second 60 to 260, on seeds 11, 12 and 13. Its waves were switched on by a lower `busy_robots`, and come with [the slower reviews](2581-what-a-robot-still-costs.md).
+
+| | floods | waves |
+| --- | --- | --- |
+| steps a second | 18.3, 16.0, 17.3 | 9.9, 10.7, 9.9 |
+| belt wait p99, s | 39.6, 28.5, 26.0 | 39.3, 26.5, 25.2 |
+| claims kept, % | 89, 92, 87 | 88, 87, 88 |
+| allocation p99, s | 35, 0.19, 0.21 | 30, 0.44, 0.47 |
+| longest disagreement, s | 0.53, 0.49, 0.50 | 0.83, 0.65, 1.19 |
+
+Seed 11's slow allocations, with and without waves, were not traced. With waves and the former pace of reviews, seeds 11 and 12 kept 87% and 92% of their claims, so differences of five points are chance.
+
 ## What failed
 - **The first whole simulation gave 20 steps, and 27 bids a second where there had been 3.** A robot that had just been loaded withdrew from its other parcel before the wave told it that the station had given that to another.
   The withdrawal won, and opened the parcel to bids. An earlier spike had seen withdrawals triple, probably for this reason. Robots now overhear calls about themselves.
