@@ -25,7 +25,7 @@ from skerry.floors.graph import Edge, Node
 from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Point
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
-from skerry.runtime.drivers.vda5050.order import LET_IT_DRIVE
+from skerry.runtime.drivers.vda5050.order import LET_IT_DRIVE, faces
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import Body, Writer
 
@@ -68,6 +68,11 @@ class BaseOrder:
         """Of what is left of it."""
         return [node.cell for node in self._nodes.values()]
 
+    def has_missed_its_turn(self, state: State) -> bool:
+        """It has reported a last node that says which way to face, and faces another."""
+        is_there = state.order_id == self.id and self.passed == self.sent and not state.driving
+        return is_there and not faces(state, self._nodes[self.sent])
+
     def on_state(self, state: State) -> None:
         """A vehicle may still give the last node of its previous order, so that alone proves nothing."""
         if state.order_id != self.id:
@@ -79,7 +84,8 @@ class BaseOrder:
         passed = min(state.last_node_sequence_id // 2, self.shown - len(state.node_states))
         if passed > self.passed and named is not None and named.id == state.last_node_id:
             self._nodes = {number: node for number, node in self._nodes.items() if number >= passed}
-            self._beside = {action: number for action, number in self._beside.items() if number >= passed}
+            listed = {one.action_id for one in state.own(Kind.LAYOUT_ACTION) if one.is_open}
+            self._beside = {one: at for one, at in self._beside.items() if at >= passed or one in listed}
             self.passed = passed
 
     def is_at_a_door(self, state: State) -> bool:
@@ -90,8 +96,8 @@ class BaseOrder:
         if onward and onward.map_id != here.map_id and state.is_busy:
             return True
         begun = [a for a in state.own(Kind.LAYOUT_ACTION) if a.is_open and a.action_status != "WAITING"]
-        is_on_it = abs((state.at_m or 0j) - at_m_of(here)) <= ON_A_POINT_M
-        return is_on_it and any(self._beside.get(one.action_id, self.passed) == self.passed for one in begun)
+        own = self.passed if abs((state.at_m or 0j) - at_m_of(here)) <= ON_A_POINT_M else None
+        return any(self._beside.get(one.action_id, own) == own for one in begun)
 
     def extend(self, points: Sequence[Point], top_m_s: float, *, loaded: bool) -> bool:
         """Makes the next `message`, with as many of these further points as the vehicle has room for."""
