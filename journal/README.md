@@ -33,6 +33,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [360](360-crowds-anywhere.md) A crowd is known by what a robot meets.
 - [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 - [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
+- [2581](2581-what-a-robot-still-costs.md) What a robot still costs, and why a step is no cheaper.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -44,6 +45,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
 - [241](241-stations-advise.md) Stations advise robots of chains and swaps.
+- [2620](2620-fewer-records-and-adverts.md) Fewer records for a parcel, why the reach of adverts stays, and what did not shorten the belt wait.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
