@@ -30,3 +30,20 @@ The figures are from navigators alone, with no radio. Most are of single runs, s
 - **Laps without a stop,** where there is no parking, made more conflicts than standing on the road.
 - **Dropping every track that lies on another** seemed to cure bug 940's ring. But the road shrank, so the fuzzer drew another floor for that seed. A toll on such tracks keeps the floors as they were.
 - **Costs and rests that grow with a vehicle's slowness** showed no gain beyond the noise. Nor did leaving sooner for some minutes after a long stand.
+- **Leaving crossings free by the clock,** so that robots which circle let a waiting one out (bug 940), worked only when the clock's phase was lucky.
+- **The first version broke promise 7 twice on solid-peak with every radio mute.** Spare robots hunted for the nearest parking cell and filled the aisle. They now spread over far cells, and leave as soon as they are blocked.
+  Where 220 robots seek two belts, stands of 50 s fell from about 45 to 1 or none, as with the old rules, and that run of solid-peak kept the promise.
+
+## What it achieved
+Before the last changes, navigators alone delivered 100% of the old rules' figure on sorter, solid-overload and season, and 105% on narrows. Each is one seed.
+On the fuzzer's floors under a load that never ends, long stands were about as common as before on grids, and more common on tracks.
+
+**None of the five bugs is closed.**
+
+| bug | before | now | what is missing |
+| --- | --- | --- | --- |
+| 700, the door | 134 to 245 s | 139 to 231 s | Robots that are turned away come back in no order. That needs tickets that are sent. |
+| 700, the chute in a passage | over 600 s | over 600 s | The same. |
+| 702 and 1225 | stands of 121, 203, 74 and 74 s | 19 to 40, 52 to 104, 50 to 66 and 59 to 81 s | Vehicles of 0.5 m/s² need 3 s for each cell of a queue. |
+| 940 | 246 s | 189 s | Robots on tracks that touch can still starve one another, or wait in a circle. |
+| 2032 | 542 to 610 s | 270 to 465 s | A period is 167 s, so one missed green is too many. |

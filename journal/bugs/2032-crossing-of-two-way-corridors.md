@@ -12,3 +12,6 @@ Nothing. Bug 702 shows that more timers don't end such jams. Passages that are s
 
 ## Test
 `tests/traffic/test_open_jams.py` has the cross with 16 robots, and is expected to fail.
+
+## With lanes and lights
+The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.

@@ -25,3 +25,6 @@ None was kept. Only the robot that comes out sees that others wait, and it can't
 ## Test
 `test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door` in `tests/traffic/test_navigator.py` is expected to fail.
 So is `test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage` in `test_open_jams.py`, on the floor of that seed.
+
+## With lanes and lights
+The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.

@@ -29,3 +29,6 @@ A dozen smaller changes made no difference either. None was kept.
 
 ## Test
 Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is the floor of seed 30,000,230, where even a quick vehicle waits for a minute at a merge of arrows. The whole seed has passed, failed and passed again as other changes shifted its history. Its passing shows no fix.
+
+## With lanes and lights
+The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.

@@ -56,3 +56,6 @@ A line that ends before the crossing was not tried. Its head could not see wheth
 
 ## Test
 Its two cases in `tests/traffic/test_open_jams.py` are expected to fail. `test_a_robot_gets_out_of_a_berth_whose_line_crosses_the_way_of_others` is the jam for good.
+
+## With lanes and lights
+The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.

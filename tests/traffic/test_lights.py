@@ -11,6 +11,8 @@ from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.model.ports import NodeContext
 from skerry.robot.traffic import road_map_of
+from skerry.robot.traffic.manoeuvres import OVER
+from skerry.robot.traffic.rests import RestUntil
 from tests.layout.rules import reached
 from tests.traffic.drivers import Fleet
 from tests.traffic.test_navigator import AT_THE_DOOR, CROWD, DEAD_END, DOOR, HALL
@@ -94,3 +96,11 @@ def test_a_ledger_allows_a_carrier_for_several_periods_of_a_slow_light():
         return TripAllowances(context, None, InductConfig(hosts=())).timer(0.0, 0.0).late_at
 
     assert late_s(CORRIDOR) > late_s(HALL) + 500
+
+
+def test_a_robot_that_a_line_sends_away_does_not_come_back_in_the_same_instant():
+    """A pilot reports each new route at once, so such a robot's node would never sleep again."""
+    fleet = Fleet(DOOR, [(4, 4)], LINE)
+    fleet.run(0.1)
+    rest = RestUntil(fleet.robots[0]._navigator._driver, 1.0)
+    assert rest.start() is None and rest.step() is not OVER

@@ -132,9 +132,12 @@ class RestUntil(Rest):
     def __init__(self, driver: Driver, in_s: float, *, is_queueing: bool = False) -> None:
         super().__init__(driver, in_s, is_queueing=is_queueing)
         self._starts_by, self._origin = inf, driver.here
+        # If it could end at once, a line would send it away again at once, and time would never pass.
+        self._earliest_end = driver.now + driver.pace.leg_s
 
     def step(self) -> Manoeuvre | None:
         driver, pace = self._driver, self._driver.pace
         away_m = driver.road_map.floor.apart_m(driver.here, self._origin)
         way_back_s = pace.drive_s(_WINDING * away_m / pace.cell_m) + _LEGS_BACK * pace.leg_s
-        return OVER if driver.is_past(self._until - way_back_s) else super().step()
+        ends_at = max(self._until - way_back_s, self._earliest_end)
+        return OVER if driver.is_past(ends_at) else super().step()
