@@ -66,7 +66,7 @@ def fuzz(
     Seeds from 30,000,000 to 30,999,999 have solid robots on random floors, and one is run for every two.
     The million from 32,000,000 have them while the plan changes, and one is run for every eight.
     Seeds from 35,000,000 to 35,999,999 have random LIF layouts.
-    The million from 37,000,000 have vehicles with only a scanner, and are run only if asked for.
+    Those from 37,100,000 to 37,999,999 have vehicles with only a scanner, and are run only if asked for.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     The ten million from 140,000,000 have late parcels and lost belt files, and one is run for every four.

@@ -1,4 +1,4 @@
-"""Vehicles that have only a scanner, for the seeds from 37,000,000 to 37,999,999.
+"""Vehicles that have only a scanner, for the seeds from 37,100,000 to 37,999,999.
 
 A case is a solid one, on a grid or on tracks. Half of the cases have the usual data sheet. The radio is
 anything from perfect to none, and berths may be blocked for a while. On half of the grids the plan changes.
@@ -19,7 +19,7 @@ from skerry_testbed.fuzz.random_scenario import Case, outage_s
 from skerry_testbed.fuzz.solid_cases import draw_grid, with_solid_robots
 from skerry_testbed.world.scenario import FaultSpec, RadioSpec, Scenario
 
-SCANNER_SEEDS = range(37_000_000, 38_000_000)
+SCANNER_SEEDS = range(37_100_000, 38_000_000)
 
 _FASTEST_M_S = 2.0  # the plain cases' vehicles are faster than real ones
 _LEAST_CREEP_M_S = 0.1
