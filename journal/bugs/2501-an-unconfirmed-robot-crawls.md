@@ -1,0 +1,12 @@
+# 2501: a robot with a scanner crawls until a station has confirmed its plan
+
+**Open.**
+
+**How it showed.** In fuzz seed 37400236 a robot began out of every station's range. It drove at 0.12 m/s for over two minutes, and at a corner stayed within 3 m of one spot for 69 s, against promise 7.
+On racetrack.toml a lone robot crawled for 87 s. Induct stations that can't confirm their own plan, as behind a cut wire, have the same effect.
+
+**Cause.** A robot can't tell an old disk from its latest, and a later plan may have reversed a lane. So only the speed against a lane is safe until [an induct station has confirmed its plan](../2240-grants-at-crossings.md#the-robot). That answer travels by wire and by one hop of radio, and robots don't relay it.
+
+**Test.** Seed 37400236 in `tests/pilot/test_open_scanner_seeds.py`.
+
+**What might fix it.** Robots could relay the question and its answer. Creeping at junctions alone is no fix, since it leaves a vehicle free to meet another head on at full speed.

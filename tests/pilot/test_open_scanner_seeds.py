@@ -1,0 +1,21 @@
+"""Open bugs of vehicles with scanners that a fuzz seed shows."""
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry_testbed.fuzz import run_trial
+from tests.known_issues import expect, known_issue
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(37400236, marks=known_issue(2501, "a robot that starts out of range crawls")),
+        pytest.param(37500024, marks=known_issue(2502, "the top speed is lowered to a crawl, unannounced")),
+    ],
+)
+def test_the_seed_keeps_promise_7(seed):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"long stand"}
+    expect(not failures, failures)
