@@ -12,7 +12,7 @@ The checker's `held_up` counts a crash of any chute that the carrier came to, bu
 None. The outcome is true, and a chute that a working ledger can't reach counts as gone. So it seems to be the checker that lacks the rule.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_carrier_that_waits_at_a_chute_behind_a_split_is_held_up` is expected to fail. The seed has had another history since the timing changed, and passes.
 
 ## Cost
 None, as nothing has changed.

@@ -31,10 +31,10 @@ from tests.known_issues import expect, known_issue
         (800520213, "unconfirmed"),
         pytest.param(600520137, "needless 503", marks=known_issue(1780, "a new site of three says lost")),
         pytest.param(137400111, "needless 503", marks=known_issue(2701, "an added station says lost")),
-        pytest.param(500510085, "hasty", marks=known_issue(1942, "a carrier waits behind a split")),
+        (500510085, "hasty"),
         (260000105, "unconfirmed"),
-        pytest.param(800000129, "unconfirmed", marks=known_issue(1653, "its robot stops in the pick")),
-        pytest.param(860770145, "unconfirmed", marks=known_issue(1653, "its station crashes in the pick")),
+        (800000129, "unconfirmed"),
+        (860770145, "unconfirmed"),
     ],
 )
 def test_the_seed_passes(seed, clause):
