@@ -177,7 +177,7 @@ def a_head_that_is_never_scanned(patch):
 
 WRONG = {"wrong chute", "misreported chute"}
 BUGS = {  # the clauses that give each away, and where to start looking
-    a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 180),
+    a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 188),
     a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 26),
     a_chute_that_releases_the_permit_that_it_is_using: (WRONG, 5),
     a_permit_for_the_chute_on_an_old_label: ({"wrong chute"}, 5),
