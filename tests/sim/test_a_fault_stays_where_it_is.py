@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.model.node_names import name_of
+from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.history import events
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import EJECT, HOME, SimSite
@@ -14,9 +15,9 @@ def room(width, height, inducts, ejects):
     return ["".join(letters.get((x, y), ".") for x in range(width)) for y in range(height)]
 
 
-def two_belts(robots, apart=21):
+def two_belts(robots, apart=21, toml=""):
     rows = room(30, 10, [(4, 0), (4 + apart, 0)], [(15, 9)])
-    return SimSite(fleet_setup_of(rows, "[traffic]", [(x, 5) for x in robots]))
+    return SimSite(fleet_setup_of(rows, f"{toml}\n[traffic]", [(x, 5) for x in robots]))
 
 
 def loaded(site, prefix):
@@ -59,6 +60,22 @@ def test_another_robot_tries_a_blocked_belt_in_turn_though_there_is_no_other_wor
     site.run(60)
     (first,) = claimants(site)
     assert site.run(120, lambda: claimants(site) - {first})
+
+
+def test_a_belt_that_was_blocked_goes_on_though_the_robot_for_its_oldest_parcel_is_off():
+    site = two_belts([4, 8, 24], toml="fleet.oversize_share = 0.34")
+    site.simulation.inject(FaultSpec(kind="blocked", target="induct", for_s=100), [HOME])
+    assert site.ask(HOME, "submit", TaskRequest("big", EJECT, requires=("oversize",))).code is StatusCode.SAVED
+    site.run(2)
+    for number in range(4):
+        site.save(f"ordinary-{number}")
+    site.run(80)
+    assert "blocked" in fault_of(site, HOME)
+
+    (able,) = site.simulation.fleet_setup.capabilities
+    site.crash(able)
+    assert site.run(200, lambda: len(loaded(site, "ordinary")) == 4, step_s=10)
+    assert not fault_of(site, HOME)
 
 
 def test_an_emergency_stop_at_the_dock_is_no_blockage():

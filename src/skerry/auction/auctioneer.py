@@ -322,11 +322,12 @@ class DefaultAuctioneer:
         if not self._held_back or now < self._readmit_at:
             return False
         self._readmit_at = now + _READMIT_EVERY_S
-        return self._may_list and any(self._admission.allows(one, logical_now_s) for one in self._held_back)
+        kinds = filter(self._may_list, self._held_back)
+        return any(self._admission.allows(one, logical_now_s) for one in kinds)
 
-    @property
-    def _may_list(self) -> bool:
-        return not (self._calling or (self._blockage.is_blocked and self._slots.listed))
+    def _may_list(self, requires: int) -> bool:
+        listed = self._slots.listed.values() if self._blockage.is_blocked else ()
+        return not (self._calling or any(one.requires == requires for one in listed))
 
     def _watch_for_a_blockage(self, now: float, logical_now_s: float) -> None:
         """A new epoch takes all the belt's parcels out of the auction with one record."""
@@ -372,7 +373,7 @@ class DefaultAuctioneer:
             self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 
     def _admits(self, requires: int, logical_now_s: float) -> bool:
-        if not self._may_list or requires in self._held_back:
+        if not self._may_list(requires) or requires in self._held_back:
             return False
         return self._admission.allows(requires, logical_now_s, has_bid=self._bids.best(requires) is not None)
 

@@ -3,6 +3,7 @@
 Something may stand on its berths, or the belt may be jammed. Its parcels are then the oldest on the site, and
 would draw ever more robots. So a blocked station lists only one parcel, and asks for only one robot. That
 robot is the only way to learn that the belt is clear, and its loading ends the blockage.
+Parcels with other requirements get one robot too, since all that could take the first may be off.
 """
 
 from collections.abc import Sequence

@@ -115,7 +115,7 @@ class DemandAdvertiser:
         self._counted_s, self._is_urgent = logical_now_s, False
         adverts, last = self._adverts, self._last
         if is_blocked:
-            parcels = sorted(parcels, key=lambda parcel: parcel.waited_s)[-1:]
+            parcels = list({parcel.requires: parcel for parcel in sorted(parcels)}.values())  # the oldest
         docked, stopped = self._roll_call(logical_now_s)
         special = sum(parcel.requires > 0 for parcel in parcels)
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
