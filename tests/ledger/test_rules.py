@@ -117,7 +117,7 @@ def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
         300, number, 300, 300, 300, 2**63, 300, 300, 200, 200, 300, 300, 86_400, 2**31, 2**31
     )
     header = replace(header, keepers=KeeperNames(300, (Kind.EJECT,) * KEEPERS, (Kind.EJECT,) * KEEPERS))
-    seen = dict.fromkeys(members, version)
+    seen = dict.fromkeys(members[1:], version)
     header = replace(header, undone_epoch=300, restored_epoch=300, dismissed_epoch=300, undated_at=2**31)
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES

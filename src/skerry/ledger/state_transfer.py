@@ -18,7 +18,7 @@ from skerry.model.node_names import NodeId
 from skerry.net.round_trips import RoundTrips
 from skerry.net.wire.replication import Ballot, FetchRows, Position, RowPage
 
-_ROW_BYTES_A_MESSAGE = 820
+_ROW_BYTES_A_MESSAGE = 821
 _PAGES_AT_ONCE = 16
 _SMALL_RANGE = 32
 _LAST_ROWS = (6, 24, 64)
