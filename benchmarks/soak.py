@@ -16,6 +16,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
+from skerry.induct.requests.request_stamps import SUBJECTS_KEPT
 from skerry.induct.saving.recent_writes import BARCODES_KEPT
 from skerry.ledger.tombstones import PER_PAGE
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
@@ -33,7 +34,7 @@ KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStor
 DIGESTS = [f"induct.Refusals.{table}" for table in ("pages", "page_of", "kept_until", "carried_over")]
 PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
 TOMBSTONE_PAGES = "ledger.Tombstones.pages"
-WRITTEN_ABOUT = "induct.RecentWrites.answered_at"
+WRITTEN_ABOUT, STAMPED = "induct.RecentWrites.answered_at", "induct.Stamps.marked_at"
 HANDED_OVER, MOST_HANDED_OVER = "transfer.InterlockedBelt.gone", 4096
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
@@ -92,6 +93,8 @@ class Soak:
                 return MOST_HANDED_OVER
             case _ if table == WRITTEN_ABOUT:
                 return BARCODES_KEPT
+            case _ if table == STAMPED:
+                return SUBJECTS_KEPT
             case _:
                 return 2 * kept + self.nodes + 512
 
@@ -178,6 +181,8 @@ class Soak:
             bounds[PAGES] += snapshot.tables.get(TOMBSTONE_PAGES, 0)
             bounds[HANDED_OVER] = bisect_right(loaded[snapshot.node], snapshot.t)
             bounds[WRITTEN_ABOUT] = bisect_right(submitted[snapshot.node], snapshot.t)
+            # A mirror marks the barcodes that clients ask it about, too.
+            bounds[STAMPED] = self.nodes + sum(bisect_right(submitted[own], snapshot.t) for own in owners)
             for table, most in bounds.items():
                 if (size := snapshot.tables.get(table, 0)) > most:
                     yield f"{table} outgrows its causes", f"{_had(snapshot, size)}, of {most:,}"
@@ -203,7 +208,7 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
-        for table in tables - {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT}:  # see `_unearned`
+        for table in tables - {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT, STAMPED}:  # see `_unearned`
             package = table.partition(".")[0]
             # A channel remembers its last few hundred peers, which takes hours to fill.
             if not table.startswith("net.Channel."):
