@@ -4,16 +4,19 @@ import math
 
 from skerry.model.ports import Label
 from skerry.model.tasks import TaskRequest
-from tests.induct.fake_site import EJECT, HANDLING_S, HOME, FakeSite
+from tests.induct.fake_site import EJECT, HANDLING_S, HOME, FakeSite, on_time
 from tests.induct.fakes import Point
 
 
 def queueing(robots: int) -> FakeSite:
-    """Loaded robots that all wait at an eject station that is down."""
-    site = FakeSite(robots=robots, late=[EJECT])
+    """Loaded robots that all wait at an eject station that is down. It ran until they were loaded."""
+    site = FakeSite(robots=robots, fate=lambda point: math.inf if point[:2] == (EJECT, "dock") else 0.0)
     for number in range(robots):
         site.submit(f"p{number}")
-    site.run(15 + robots * HANDLING_S)
+    site.run(15, until=lambda: len(site.handovers) == robots)
+    site.crash(EJECT)
+    site.fate = on_time
+    site.run(15 + robots * HANDLING_S - site.now)
     return site
 
 

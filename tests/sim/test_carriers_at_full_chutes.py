@@ -1,5 +1,7 @@
 """Carriers whose chute is full, on whole sites with bodies, berths and batteries."""
 
+from unittest.mock import patch
+
 import pytest
 
 from skerry.model.tasks import State, TaskRequest
@@ -16,11 +18,12 @@ PARCELS = "abc"
 def waiting(tables, full_s):
     site = SimSite(fleet_setup_of(ROWS, f"fleet.robots = 5\n{BODY}{tables}"))
     site.run(30)
-    site.crash(EJECT, for_s=35)  # so that all are loaded before it is known to be full
-    for barcode in PARCELS:
-        site.save(barcode)
-    assert site.run(34, lambda: len(site.physics.carriers()) == len(PARCELS))
-    site.simulation.inject(FaultSpec(kind="full", target="eject", for_s=full_s), [EJECT])
+    chute = site.simulation.hosts[EJECT].node
+    with patch.object(chute, "on_dock"):  # it hears no carrier until all are loaded and it is full
+        for barcode in PARCELS:
+            site.save(barcode)
+        assert site.run(34, lambda: len(site.physics.carriers()) == len(PARCELS))
+        site.simulation.inject(FaultSpec(kind="full", target="eject", for_s=full_s), [EJECT])
     return site
 
 
