@@ -36,6 +36,7 @@ PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
 TOMBSTONE_PAGES = "ledger.Tombstones.pages"
 WRITTEN_ABOUT, STAMPED = "induct.RecentWrites.answered_at", "induct.Stamps.marked_at"
 HANDED_OVER, MOST_HANDED_OVER = "transfer.InterlockedBelt.gone", 4096
+_EARNED = {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT, STAMPED}  # `_unearned` judges these
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000  # no station of the test bed has the longer log of a site's mirrored stations
@@ -208,7 +209,7 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
-        for table in tables - {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT, STAMPED}:  # see `_unearned`
+        for table in tables - _EARNED:
             package = table.partition(".")[0]
             # A channel remembers its last few hundred peers, which takes hours to fill.
             if not table.startswith("net.Channel."):
