@@ -65,7 +65,8 @@ def test_another_robot_tries_a_blocked_belt_in_turn_though_there_is_no_other_wor
 def test_a_belt_that_was_blocked_goes_on_though_the_robot_for_its_oldest_parcel_is_off():
     site = two_belts([4, 8, 24], toml="fleet.oversize_share = 0.34")
     site.simulation.inject(FaultSpec(kind="blocked", target="induct", for_s=100), [HOME])
-    assert site.ask(HOME, "submit", TaskRequest("big", EJECT, requires=("oversize",))).code is StatusCode.SAVED
+    big = TaskRequest("big", EJECT, requires=("oversize",))
+    assert site.ask(HOME, "submit", big).code is StatusCode.SAVED
     site.run(2)
     for number in range(4):
         site.save(f"ordinary-{number}")
