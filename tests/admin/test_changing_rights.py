@@ -1,6 +1,7 @@
 """A plan that changes the rights of vehicles with scanners crawls, until its roll call is complete."""
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from skerry.admin.plan_review import NEVER_STARTED, review
@@ -71,6 +72,16 @@ def test_a_new_top_speed_is_refused_on_a_running_site():
     equipment = DRAFT.settings.equipment
     slower = with_settings(equipment=replace(equipment, scanner=replace(equipment.scanner, top_m_s=0.5)))
     assert [one.risk for one in reviewed(slower, None, FIRST, FIRST).objections] == ["top-speed"]
+
+
+def test_a_data_sheet_that_would_be_ignored_or_misread_is_refused():
+    equipment = DRAFT.settings.equipment
+    for complaint, changes in (
+        (r"expected \[equipment.traffic\]", {"traffic": UNSET}),
+        ("scanner.order_s", {"scanner": replace(equipment.scanner, order_s=(0.3, 0.1))}),
+    ):
+        with pytest.raises(BadInput, match=complaint):
+            successor(with_settings(equipment=replace(equipment, **changes)), [FIRST.plan])
 
 
 def test_a_robot_restarts_for_a_rival_plan_which_may_have_the_old_rights():

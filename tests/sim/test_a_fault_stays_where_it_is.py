@@ -79,6 +79,30 @@ def test_a_belt_that_was_blocked_goes_on_though_the_robot_for_its_oldest_parcel_
     assert not fault_of(site, HOME)
 
 
+def faults_within(site, for_s):
+    faults = set()
+    site.run(for_s, lambda: faults.add(fault_of(site, HOME)), step_s=3)
+    return faults - {""}
+
+
+def test_a_slow_loading_is_no_blockage():
+    site = two_belts([4, 8, 12], toml="fleet.handling_s = 45")
+    for number in range(3):
+        site.save(f"slow-{number}")
+    assert not faults_within(site, 110) and len(loaded(site, "slow")) == 2
+
+
+def test_a_head_that_waits_for_its_chute_is_no_jam():
+    rows = room(12, 4, [(0, 0), (11, 0)], [(6, 0), (6, 3)])
+    site = SimSite(fleet_setup_of(rows, 'stations.belt = "fifo"', [(1, 1)]))
+    site.run(5)
+    site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
+    site.run(30)
+    site.save("head")
+    site.save("behind", EJECT + 1)
+    assert not faults_within(site, 80) and loaded(site, "behind")
+
+
 def test_an_emergency_stop_at_the_dock_is_no_blockage():
     site = two_belts([4])
     site.save("first")

@@ -85,6 +85,8 @@ class SafeSpeeds:
     def check(self, grid_m: float | None) -> None:
         """Raises `BadInput` if no speeds keep such vehicles apart, on tracks or on a grid of such cells."""
         sheet = self.scanner
+        if sheet.order_s[0] > sheet.order_s[1]:
+            raise BadInput("scanner.order_s: expected [soonest, latest]")
         if sheet.front_m * _USED <= sheet.sweep_m:
             raise BadInput(
                 f"scanner.front_m: expected more than {sheet.sweep_m / _USED:.3f}, since the corners of a "

@@ -29,7 +29,7 @@ class Blockage:
 
     @property
     def is_blocked(self) -> bool:
-        return self._in_vain_s >= _BLOCKED_S
+        return self._in_vain_s >= max(_BLOCKED_S, 2 * self._context.handling_s)  # or one loading would do
 
     def observe(self, requires: Sequence[int], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """`requires` has a mask for each waiting parcel, in order. Time counts only while a robot is at the

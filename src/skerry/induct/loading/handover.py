@@ -137,7 +137,8 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
-        if (robot := self._auctioneer.waiting_in_vain()) is not None:
+        head_waits_for_a_chute = self._head.task and self._queue.obstacle(self._head.task)
+        if (robot := self._auctioneer.waiting_in_vain()) is not None and not head_waits_for_a_chute:
             floor = self._context.floor
             if self.robots:
                 yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
