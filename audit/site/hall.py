@@ -20,6 +20,12 @@ class Hall:
         self._places = {name: complex(*one["at"]).conjugate() for name, one in nodes.items() if "at" in one}
         self.stands: dict[str, list[Parcel]] = {name: [] for name in site.nodes("induct")}
         self.decks: dict[str, list[Parcel]] = {name: [] for name in site.nodes("robot")}
+        self.blocked: set[str] = set()  # stations on whose berth something stands
+
+    def is_barred(self, at: complex, goal: complex) -> bool:
+        """A vehicle stops short of a blocked berth, and can only drive away from it."""
+        places = [self._places[name] for name in self.blocked]
+        return any(abs(place - goal) < _REACH_M and abs(place - at) < 1.1 for place in places)
 
     def station_at(self, at: complex) -> str:
         return next((name for name, place in self._places.items() if abs(place - at) < _REACH_M), "floor")

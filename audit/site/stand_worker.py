@@ -10,17 +10,19 @@ from audit.site.warehouse import Warehouse
 
 
 class StandWorker:
-    def __init__(self, warehouse: Warehouse, hall: Hall, station: str, slips: float = 0.0) -> None:
+    def __init__(
+        self, warehouse: Warehouse, hall: Hall, station: str, slips: float = 0.0, gap_s: float = 1.0
+    ) -> None:
         """`slips` is the share of parcels that are put in the wrong place, ahead of the last one."""
         self._warehouse, self._site, self._hall, self._station = warehouse, warehouse.site, hall, station
         self._stand, self._writer = hall.stands[station], Writer(warehouse)
         self._dice: random.Random = warehouse.fork()
-        self._slips = slips
+        self._slips, self._gap_s = slips, gap_s
         self._placed: list[Parcel] = []
         self._perhaps_ended: set[int] = set()  # stops whose true word got no answer, and may yet act
 
     def work(self) -> None:
-        while not self._warehouse.over.wait(self._dice.uniform(0.5, 2)):
+        while not self._warehouse.over.wait(self._gap_s * self._dice.uniform(0.5, 2)):
             if stop := send(self._site, self._station, "GET", "/v1/station", timeout=1)[1].get("stand_stop"):
                 self._put_in_order(stop)
             elif self._warehouse.quiet.is_set():
@@ -30,7 +32,11 @@ class StandWorker:
             elif self._dice.random() < 0.1:
                 self._cancel(self._dice.choice(self._placed[-4:]))
 
-    def _add(self) -> None:
+    def jump_the_line(self) -> None:
+        """Saves a parcel, and puts it in front of all the others."""
+        self._add(at_the_front=True)
+
+    def _add(self, at_the_front: bool = False) -> None:
         eject, now = self._dice.choice(self._site.nodes("eject")), datetime.now(UTC).isoformat()
         parcel = self._warehouse.parcel(self._station, eject, scanned_at=now)
         while self._writer.submit(parcel) in (*UNKNOWN, *NEEDS_STAMP):
@@ -39,7 +45,10 @@ class StandWorker:
             with self._hall.lock:
                 self._placed.append(parcel)
                 self._stand.append(parcel)
-                if len(self._stand) > 1 and self._dice.random() < self._slips:
+                if at_the_front:
+                    self._stand.insert(0, self._stand.pop())
+                    self._site.record.add("misplaced", tasks=[one.name for one in self._stand])
+                elif len(self._stand) > 1 and self._dice.random() < self._slips:
                     self._stand[-2:] = parcel, self._stand[-2]
                     self._site.record.add("misplaced", tasks=[one.name for one in self._stand[-2:]])
 

@@ -65,6 +65,10 @@ class Vehicle:
                 if is_busy or time.time() > self._reported_at + 1:
                     self._report()
 
+    def picks_at(self) -> str | None:
+        is_picking = self._lift and self._lift["actionType"] == "pick"
+        return self._hall.station_at(self._at) if is_picking else None
+
     def restart(self) -> None:
         """It forgets its order, and keeps its load."""
         with self._hall.lock:
@@ -144,6 +148,8 @@ class Vehicle:
     def _drive(self) -> None:
         node = self._nodes[0]
         way = complex(node["nodePosition"]["x"], node["nodePosition"]["y"]) - self._at
+        if way and self._hall.is_barred(self._at, self._at + way):
+            return
         self._at += way * min(1, _SPEED_M_S * _STEP_S / abs(way)) if way else 0
         if abs(way) > _SPEED_M_S * _STEP_S:
             if self._dice.random() < self._mishaps / 60:

@@ -15,12 +15,12 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSRPDTAG", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14), strict=True)
+    for letter, count in zip("BCOSRPDTAGN", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14, 9), strict=True)
     for n in range(1, count + 1)
 ]
 # A starved machine can break these.
 TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4", "T4", "T9", "T10", "T12"}
-TIMED |= {"A5"}
+TIMED |= {"A5", "N6", "N7"}
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")

@@ -102,3 +102,14 @@ def check_relays(judge: Judge) -> None:
                     late_s = got.get(node, inf) - first
                     text = f"had the plan {late_s:.1f} s after the first station"
                     judge.case("T12", late_s <= _PASSED_ON_S, first + _PASSED_ON_S, text, node)
+
+
+def check_batches_turned_away(judge: Judge) -> None:
+    """A task is still new after a batch about which its station says that it did nothing."""
+    for task in judge.tasks.values():
+        tries = [one for one in task.made("submit") if one["status"] not in (412, 428)]
+        for number, one in enumerate(tries):
+            if "overloaded with batches" not in one["answer"].get("detail", ""):
+                if number:
+                    judge.case("N8", one["status"] != 200, one["t"], "a refused batch saved it", task.name)
+                break

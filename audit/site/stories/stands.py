@@ -5,10 +5,12 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from typing import Any
 
-from audit.site.deployment import CLIENTS
+from audit.site.deployment import CLIENTS, REAL_TIMERS
 from audit.site.hall import Hall
 from audit.site.stand_worker import StandWorker
+from audit.site.stories.bystanders import outlast
 from audit.site.stories.random_faults import Nemesis
 from audit.site.stories.stage import Stage, inducts, story
 from audit.site.vehicle import Sensor, Vehicle, vehicle_table
@@ -67,12 +69,12 @@ class _HallNemesis(Nemesis):
             self._bounce(self.dice.sample(nodes, self.dice.randint(1, 2)))
 
 
-def _run(stage: Stage, has_faults: bool, sensor: Sensor = "load", mishaps: float = 0.0) -> None:
-    """Staff misplace parcels only if the vehicles report barcodes, since nothing else could notice that."""
-    slips = 0.15 if sensor == "barcode" else 0.0
+def _open(
+    stage: Stage, sensor: Sensor = "load", mishaps: float = 0.0, **rules: Any
+) -> tuple[subprocess.Popen[bytes], Hall, list[Vehicle]]:
     tables = {robot: vehicle_table(robot, sensor) for robot in _ROBOTS}
     site, warehouse, _ = stage.open(
-        max(stage.size, 3), robots=len(_ROBOTS) + 1, vehicles=tables, chute_full_s=_CHUTE_FULL_S
+        max(stage.size, 3), robots=len(_ROBOTS) + 1, vehicles=tables, chute_full_s=_CHUTE_FULL_S, **rules
     )
     site.restores_are_copies = True
     (settings := site.work / "broker.conf").write_text(
@@ -83,6 +85,14 @@ def _run(stage: Stage, has_faults: bool, sensor: Sensor = "load", mishaps: float
     vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, sensor) for robot in _ROBOTS]
     for vehicle in vehicles:
         warehouse.spawn(vehicle.run)
+    return broker, hall, vehicles
+
+
+def _run(stage: Stage, has_faults: bool, sensor: Sensor = "load", mishaps: float = 0.0) -> None:
+    """Staff misplace parcels only if the vehicles report barcodes, since nothing else could notice that."""
+    slips = 0.15 if sensor == "barcode" else 0.0
+    broker, hall, vehicles = _open(stage, sensor, mishaps)
+    site, warehouse = stage.site, stage.warehouse
     for station in inducts(0, 1, 2):
         warehouse.spawn(StandWorker(warehouse, hall, station, slips).work)
     warehouse.start_load(writers=0, readers=1, extras=False)
@@ -120,3 +130,41 @@ def misplaced_parcels(stage: Stage) -> None:
 @story("G5")
 def misplaced_parcels_under_faults(stage: Stage) -> None:
     _run(stage, has_faults=True, sensor="barcode")
+
+
+@story("G5")
+def parcels_jump_the_line(stage: Stage) -> None:
+    """A parcel is saved and put first during a robot's first pick. Its station may then be killed."""
+    _, hall, vehicles = _open(stage, "barcode")
+    site, warehouse = stage.site, stage.warehouse
+    workers = {station: StandWorker(warehouse, hall, station) for station in inducts(0, 1, 2)}
+    for worker in workers.values():
+        warehouse.spawn(worker.work)
+    for number in range(8):
+        robot, vehicle = _ROBOTS[number % len(_ROBOTS)], vehicles[number % len(_ROBOTS)]
+        site.kill(robot)
+        site.start(robot)
+        end = site.now() + 30
+        while (station := vehicle.picks_at()) not in workers and site.now() < end:
+            time.sleep(0.02)
+        if station in workers:
+            workers[station].jump_the_line()
+            time.sleep(1.5)
+            site.kill(*[station] * (number % 2))
+            time.sleep(10)
+            stage.settle()
+
+
+@story("G1")
+def blocked_berth(stage: Stage) -> None:
+    """Something stands on the berth of a full stand."""
+    _, hall, _ = _open(stage, "load", 0.0, **REAL_TIMERS)
+    warehouse = stage.warehouse
+    for station in inducts(1, 2):
+        warehouse.spawn(StandWorker(warehouse, hall, station, gap_s=8).work)
+
+    def block() -> None:
+        hall.blocked.add("induct-0")
+        warehouse.spawn(StandWorker(warehouse, hall, "induct-0").work)
+
+    outlast(stage, "induct-0", 150, block, hall.blocked.clear)
