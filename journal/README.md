@@ -222,6 +222,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
 - [320](320-auditing-the-stations.md) Auditing evacuations, followers, batches and zones.
 - [2320](2320-auditing-true-outcomes.md) Auditing true outcomes, with parcels that have places.
+- [2710](2710-auditing-cutoffs-and-new-transfers.md) Auditing cutoffs, bystanders of a fault, and the rewritten transfers.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
 - [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.

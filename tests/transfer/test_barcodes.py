@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -93,3 +94,21 @@ def test_so_does_a_parcel_that_was_saved_after_the_pick_had_been_ordered(monkeyp
     assert site.places["Q"] == "reject"
     site.run(outage_s)
     assert site.follow("P", for_s=30) == ["unconfirmed"]
+
+
+@known_issue(2711, "only the chute has the ledger look at the barcode")
+def test_a_parcel_whose_place_a_later_one_took_never_reads_picked_up(monkeypatch):
+    def swap(site):
+        site.swaps["P"] = "Q"
+        site.at(site.now, lambda: site.submit("Q"))
+
+    site = MixedUpSite(monkeypatch)
+    site.once(HOME, "Begun", swap)
+    site.submit("P")
+    said = set()
+    for _ in range(150):
+        site.run(0.2)
+        if status := site.ask(HOME, "read", HOME, "P").status:
+            said.add(status.state.value)
+    assert (site.places["P"], site.places["Q"]) == ("stand", "reject")
+    expect("picked_up" not in said, "P read picked_up, though it never left its belt")
