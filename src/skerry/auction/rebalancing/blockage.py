@@ -3,6 +3,7 @@
 Something may stand on its berths, or the belt may be jammed. Its parcels are then the oldest on the site, and
 would draw ever more robots. So a blocked station lists only one parcel, and asks for only one robot. That
 robot is the only way to learn that the belt is clear, and its loading ends the blockage.
+Parcels with other requirements get one robot too, since all that could take the first may be off.
 """
 
 from collections.abc import Sequence
@@ -28,7 +29,7 @@ class Blockage:
 
     @property
     def is_blocked(self) -> bool:
-        return self._in_vain_s >= _BLOCKED_S
+        return self._in_vain_s >= max(_BLOCKED_S, 2 * self._context.handling_s)  # or one loading would do
 
     def observe(self, requires: Sequence[int], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """`requires` has a mask for each waiting parcel, in order. Time counts only while a robot is at the
