@@ -186,7 +186,7 @@ BUGS = {  # the clauses that give each away, and where to start looking
     a_parcel_that_never_changes_its_chute: ({"kept", "passed over"}, 9),
     a_chute_that_is_out_of_service_as_soon_as_it_is_full: ({"chute_full"}, 0),
     a_carrier_that_counts_as_lost_while_it_waits: ({"given up"}, 72),
-    a_dock_that_ignores_requirements: ({"requirements"}, 10),
+    a_dock_that_ignores_requirements: ({"requirements"}, 11),
     a_head_that_is_never_scanned: ({"order"}, 31),
 }
 

@@ -142,7 +142,7 @@ def a_pickup_as_soon_as_the_loading_is_ordered(patch):
 BUGS = {  # the checker's clauses that give each away, and where to start looking
     acknowledging_before_the_write_is_durable: ({"lost"}, 34),
     not_waiting_for_the_sync: ({"lost", "unconfirmed"}, 37),  # a scanner finds the lost task's parcel
-    a_second_token_after_a_restart: ({"twice"}, FIRST_SEED + 13),
+    a_second_token_after_a_restart: ({"twice"}, FIRST_SEED + 24),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
     a_lease_that_never_ends: ({"stale"}, 49),
     answering_from_an_old_disk: ({"lost", "not final"}, 6),
@@ -174,7 +174,7 @@ def test_the_fuzzer_catches(plant):
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")
 
 
-LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 26}
+LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 18, "priority undone": 26}
 
 
 @pytest.mark.parametrize("clause", LATE_COPIES)
