@@ -49,8 +49,8 @@ class Sorting(Story):
         self.events[0] = replace(self.events[0], belt=belt, capabilities={2: OVERSIZE})
         self.add(Setup("sorting", 1, "auction", "sim", 3, [ROW], t=0), *events)
 
-    def on_belt(self, task="a", t=1, ejects=(A, B), requires=()):
-        submit = Submit(task, INDUCT, ejects[0], ejects=ejects, requires=requires, t=t)
+    def on_belt(self, task="a", t=1, ejects=(A, B), requires=(), cutoff_s=None):
+        submit = Submit(task, INDUCT, ejects[0], cutoff_s, ejects=ejects, requires=requires, t=t)
         return self.add(submit, Ack(task, t=t), Admit(task, INDUCT, ejects[0], t=t))
 
     def loaded(self, task="a", t=5, robot=0):
@@ -226,6 +226,16 @@ def test_unless_they_had_been_given_a_priority(priorities, is_excused):
     for at in (50, 60, 70):
         story.on_belt(f"at {at}", at, (C,)).loaded(f"at {at}", at + 1)
     assert story.clauses() == (set() if is_excused else {"passed over"})
+
+
+@pytest.mark.parametrize(("priority", "clauses"), [(0, set()), (1, {"passed over"})])
+def test_or_are_urgent_at_the_same_priority_while_the_parcel_is_too_late(priority, clauses):
+    setup = Setup("due", 1, "auction", "sim", 3, [ROW], scenario={"fleet": {"speed_m_s": [1.5, 1.5]}}, t=0)
+    story = Sorting(*full(A, 0), Prioritise("a", priority, t=2)).without(Setup).add(setup)
+    story.on_belt(ejects=(A, B), cutoff_s=5)
+    for t in (50, 60, 70):
+        story.on_belt(f"at {t}", t, (C,), cutoff_s=150).loaded(f"at {t}", t + 1)
+    assert story.clauses() == clauses
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,8 @@ def test_vehicles_with_no_radio_never_touch():
     wanderers = crowd()
     assert wanderers.run(120) == []
     assert min(vehicle.driven_m for vehicle in wanderers.fleet.bodies.vehicles) > 10
+    assert wanderers.run(60) == []
+    assert min(vehicle.driven_m for vehicle in wanderers.fleet.bodies.vehicles) > 20
 
 
 def test_a_doubled_creep_speed_gives_contacts(monkeypatch):
@@ -29,6 +31,12 @@ def test_a_doubled_creep_speed_gives_contacts(monkeypatch):
     monkeypatch.setattr(SafeSpeeds, "creep", doubled)
     wanderers = crowd()
     assert any(wanderers.run(120) for _ in range(10))
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(("seed", "on_tracks"), [(18, False), (3, True), (29, True), (45, True)])
+def test_turns_and_bends_hit_no_vehicle_that_backs_up_or_creeps(seed, on_tracks):
+    assert Wanderers(drawn(seed, on_tracks=on_tracks)).run(80) == []
 
 
 def test_on_tracks_a_turn_in_parts_hits_no_vehicle_that_backs_up():

@@ -27,7 +27,7 @@ def test_a_drained_robot_comes_to_rest_and_works_again_once_it_is_put_back(toml)
     cells = cells_visited(site, 100)
     assert site.ask(HOME, "drain_robot", 1, False).code is StatusCode.OK
     assert len(cells | cells_visited(site, 100)) == 1 and site.physics.docking(0) is Docking.NONE
-    assert site.ask(HOME, "drain_robot", 1, True).code is StatusCode.OK  # a crash could block the only berth
+    site.crash(1)
     assert site.ask(HOME, "drain_robot", 0, False).code is StatusCode.OK
     site.save("p")
     assert site.run(60, lambda: site.physics.carriers() == [0])

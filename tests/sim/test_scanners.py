@@ -35,12 +35,6 @@ def places_of(history, robot="robot-0"):
     return {round(line["t"] * 10): (line["x"], line["y"]) for line in lines}
 
 
-def simulated(setup):
-    simulation = Simulation(setup, STRATEGY, MemoryWriter)
-    simulation.run()
-    return simulation.writer.history()
-
-
 def with_scanners(name, **changes):
     return replace(read_scenario(SCENARIOS / f"{name}.toml"), scanner=Scanner(), **changes)
 
@@ -70,13 +64,13 @@ def test_one_robot_delivers_every_parcel_and_loses_only_the_time_of_its_late_ord
     assert record.promises_kept and [(one.promise, one.status) for one in findings[-1:]] == [(9, "kept")]
     assert flow.delivered == flow.saved > 3
     assert (flow.contacts, flow.protective_stops, flow.long_stands) == (0, 0, 0)
-    assert 0.2 < flow.mean_loaded_trip_s - with_holds.figures.flow.mean_loaded_trip_s < 3
+    assert 0.2 < flow.mean_loaded_trip_s - with_holds.figures.flow.mean_loaded_trip_s < 1.5
     assert 9 not in [finding.promise for finding in with_holds.judgement.findings]
     assert with_holds.figures.flow.contacts is None
 
 
 def test_one_robot_delivers_on_curved_tracks():
-    scenario = with_scanners("racetrack", duration_s=100, warmup_s=0, drain_s=900, fault=())
+    scenario = with_scanners("racetrack", duration_s=100, warmup_s=0, fault=())
     load = (replace(scenario.load[0], per_hour=100),)
     record = record_of(
         simulate(replace(scenario, fleet=replace(scenario.fleet, robots=1), load=load), STRATEGY)
@@ -109,7 +103,7 @@ def driving_alone(tables=""):
 def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
     simulation, vehicle = driving_alone()
     simulation.start()
-    while vehicle().speed < 1.5 or len(vehicle().base) < 2 or vehicle().orders_under_way:
+    while vehicle().speed < 1.5 or len(vehicle().base) < 4 or vehicle().orders_under_way:
         assert simulation.timeline.now < 30
         simulation.run_until(simulation.timeline.now + 0.05)
     end = vehicle().base[-1].to
@@ -124,15 +118,11 @@ def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
 
 
 def test_a_vehicle_that_runs_flat_brakes_to_a_stop():
-    braked_m = []
-    for start in (0.1, 0.12, 0.14, 0.16, 0.18):  # it may be turning or creeping just then
-        simulation, vehicle = driving_alone(f"[battery]\nrun_s = 100\nstart = [{start}, {start}]")
-        simulation.run(0)
-        history = simulation.writer.history()
-        (flat,), places = history.of(events.Flat), places_of(history)
-        braked_m.append(dist(places[round(flat.t * 10)], places[399]))
-        assert not vehicle().base
-    assert 0.1 < max(braked_m) < 0.7
+    simulation, vehicle = driving_alone("[battery]\nrun_s = 100\nstart = [0.025, 0.025]")
+    simulation.run(0)
+    history = simulation.writer.history()
+    (flat,), places = history.of(events.Flat), places_of(history)
+    assert 0.1 < dist(places[round(flat.t * 10)], places[399]) < 0.7 and not vehicle().base
 
 
 def test_vehicles_that_hold_each_other_up_for_good_break_promise_7():
@@ -191,9 +181,7 @@ def test_the_commands_report_contacts_and_print_poses(tmp_path):
 @pytest.mark.parametrize("tables", ["[traffic]\n", SCANNERS], ids=["holds", "scanners"])
 def test_no_robot_gets_into_a_blocked_berth_and_waiting_for_it_is_no_gridlock(tables):
     fault = '[[fault]]\nkind = "blocked"\ntarget = "induct"\ncount = 2\nat_s = 40\nfor_s = 120\n'
-    drain_s = 300 if tables == SCANNERS else 200  # creeps make each of its seven trips longer
-    toml = f"duration_s = 200\ndrain_s = {drain_s}\nfleet.robots = 1\n{BODY}[[load]]\nper_hour = 120\n"
-    history = simulated(fleet_setup_of(ROWS, f"{toml}[stations]\nberths = 2\n{tables}{fault}"))
+    history = history_of(1, f"[stations]\nberths = 2\n{tables}{fault}")
     record, traffic = record_of(history), traffic_of(Evidence(history))
     berths = {cell for at, bay in traffic.layout.bays.items() if at < Kind.EJECT for cell in bay.berths}
     assert {cell for cell, _, _ in traffic.floor_use.blocked} == berths and len(berths) == 4

@@ -7,6 +7,7 @@ import pytest
 from skerry.net.wire.messages import RejectReport, UnloadRequest
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.runtime.test_transfers_with_two_faults import revoke
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
@@ -131,15 +132,15 @@ def test_a_parcel_that_was_taken_by_hand_before_a_power_cut_is_not_delivered(mon
 
 
 @pytest.mark.parametrize(
-    ("berths", "witness", "outcome"),
+    ("berths", "witness"),
     [
-        (1, {}, "delivered"),
-        (2, {"load_sensor": True}, "delivered"),
-        (2, {"counts": True}, "delivered"),
-        (2, {}, "unconfirmed"),
+        (1, {}),
+        (2, {"load_sensor": True}),
+        (2, {"counts": True}),
+        pytest.param(2, {}, marks=known_issue(1847, "it ends unconfirmed in its chute")),
     ],
 )
-def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatch, berths, witness, outcome):
+def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatch, berths, witness):
     """Bug 1822."""
     site = TrackingSite(monkeypatch, robots=2, late=[1], berths=berths, **witness)
     site.run(70)  # a chute's counter can't tell at first
@@ -147,7 +148,9 @@ def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatc
     site.submit("P")
     site.run(5)
     site.start(1)
-    assert (site.follow("P", for_s=90), site.places["P"]) == ([outcome], "eject-0")
+    outcomes = site.follow("P", for_s=90)
+    assert outcomes in (["delivered"], ["unconfirmed"]) and site.places["P"] == "eject-0"
+    expect(outcomes == ["delivered"], outcomes)
 
 
 @pytest.mark.parametrize("witness", [{}, {"load_sensor": True}, {"counts": True}])

@@ -7,6 +7,7 @@ anything from perfect to none, and berths may be blocked for a while. On half of
 import dataclasses
 from contextlib import suppress
 from functools import partial
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -14,9 +15,11 @@ from msgspec.structs import replace
 from skerry.model.errors import BadInput
 from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.scanner import Scanner
+from skerry_testbed.checker.evidence.traffic import STAND_S
 from skerry_testbed.fuzz.lif_cases import draw_layout
 from skerry_testbed.fuzz.random_scenario import Case, outage_s
 from skerry_testbed.fuzz.solid_cases import draw_grid, with_solid_robots
+from skerry_testbed.history import History, events
 from skerry_testbed.world.scenario import FaultSpec, RadioSpec, Scenario
 
 SCANNER_SEEDS = range(37_100_000, 38_000_000)
@@ -30,13 +33,19 @@ def is_replanned_with_scanners(seed: int, case: Case) -> bool:
     return seed in SCANNER_SEEDS and seed % 2 == 1 and not case.floor.tracks
 
 
-def may_stand_for_long(scenario: Scenario) -> bool:
-    """With scanners, the 60 s of promise 7 hold only with the usual radio, or a better one, on every node."""
+def may_stand_for_long(scenario: Scenario, history: History, since: float) -> bool:
+    """With scanners, the 60 s of promise 7 hold only with the usual radio, or a better one, on every node.
+    A fault of the radio excuses only the stands that it overlaps, or that begin within a minute of its end."""
     radio, usual = scenario.radio, RadioSpec()
     losses = radio.loss, radio.edge_loss, radio.fade_share, -radio.range_m
     limits = usual.loss, usual.edge_loss, usual.fade_share, -usual.range_m
     is_weak = not radio.eject_radios or any(loss > most for loss, most in zip(losses, limits, strict=True))
-    is_cut = any(fault.kind in ("mute", "deaf", "split") for fault in scenario.fault)
+    ends = {end.number: end.t for end in history.of(events.FaultEnd)}
+    is_cut = any(
+        fault.t - STAND_S <= since <= ends.get(fault.number, inf) + STAND_S
+        for fault in history.of(events.Fault)
+        if fault.kind in ("mute", "deaf", "split")
+    )
     return scenario.scanner is not None and (is_weak or is_cut)
 
 

@@ -176,8 +176,11 @@ def run_trial(
         if site_operator:
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
-        if may_stand_for_long(case.scenario):  # a deadlock still shows, as a task that never ends
-            violations = [one for one in violations if one.clause != "long stand"]
+        violations = [  # a deadlock still shows, as a task that never ends
+            one
+            for one in violations
+            if not (one.clause == "long stand" and may_stand_for_long(case.scenario, history, one.t))
+        ]
         failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]
         failures += [Failure("needless wait", story) for story in confirmer.needless_waits(evidence)]
         for onlooker in (site_operator, nemesis.witness, nemesis.drains):

@@ -169,8 +169,11 @@ class ChuteDelays:
         ]
 
     def _overtakes_by_slack(self, other: Parcel, parcel: Parcel, t: float) -> bool:
-        """With no sooner cutoff it may still be urgent, while the parcel is too late or has more slack."""
+        """With no sooner cutoff it may still be urgent, while the parcel is too late or has more slack.
+        Slack counts only at equal priority."""
         slack, since = self._slack, t - NOTICE_S
+        if other.priority_at(t) < parcel.priority_at(t):
+            return False
         if not (slack.at_least_s(other, t) < URGENT_S and slack.at_most_s(other, since) >= 0):
             return False
         return slack.in_a_dash_s(parcel, t) < 0 or slack.at_least_s(other, t) < slack.at_most_s(parcel, t)
