@@ -337,6 +337,24 @@ def test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier(
     assert site.outcome("p") == outcome
 
 
+@pytest.mark.parametrize("back_after_s", [200, 202])
+def test_a_brief_return_between_two_tasks_ends_the_silence(back_after_s) -> None:
+    """Bug 2771: with no open task, a chute was asked only every 4 s, and yet its silence counted as proof."""
+    site = FakeSite(robots=0, late=[EJECT])
+    site.submit("earlier")
+    site.run(10)
+    site.ask(HOME, "cancel", "earlier")
+    site.run(back_after_s)
+    site.start(EJECT)
+    site.run(1.5)
+    site.crash(EJECT)
+    site.submit("p")
+    site.run(265)
+    assert site.outcome("p") == "waiting"
+    site.run(30)
+    assert site.outcome("p") == "eject_down"
+
+
 def test_an_eject_station_that_keeps_returning_briefly_is_not_gone() -> None:
     """Found by the fuzzer: it was up only between the questions."""
     site = FakeSite(robots=0, late=[EJECT])

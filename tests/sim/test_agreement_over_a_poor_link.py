@@ -1,0 +1,33 @@
+"""Promise 3 where one poor link is all that joins a station to its group."""
+
+from skerry.auction import STRATEGY
+from skerry_testbed.checker import Evidence
+from skerry_testbed.checker.promises.agreement import check_steady
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Simulation
+from tests.known_issues import expect, known_issue
+from tests.sim.test_agreement import FROZEN
+from tests.world.floors import fleet_setup_of
+
+TOML = """
+fleet.robots = 1
+radio = {range_m = 8.05, loss = 0.3, edge_loss = 0.55, fade_share = 0}
+burst = [{at_s = 1, tasks = 4}]
+[[fault]]
+at_s = 0
+kind = "split"
+nodes = ["induct-1"]
+for_s = 4"""
+
+
+@known_issue(2772, "one link that loses over half of its frames may not carry a meeting in 2 s")
+def test_a_station_catches_up_in_time_over_one_poor_link():
+    """The robot stands at the edge of both induct stations' range. About one seed in forty shows the bug."""
+    for seed in range(400):
+        setup = fleet_setup_of(["E...............E", "S................"], f"seed = {seed}{TOML}{FROZEN}")
+        setup.start_cells = [8]
+        (simulation := Simulation(setup, STRATEGY, MemoryWriter)).start()
+        simulation.run_until(9)
+        simulation.writer.write(events.End(drained=False))
+        violations = check_steady(Evidence(simulation.writer.history())).violations
+        expect(not violations, (seed, *map(str, violations)))
