@@ -35,7 +35,7 @@ def is_replanned_with_scanners(seed: int, case: Case) -> bool:
 
 def may_stand_for_long(scenario: Scenario, history: History, since: float) -> bool:
     """With scanners, the 60 s of promise 7 hold only with the usual radio, or a better one, on every node.
-    A fault of the radio excuses only the stands that it overlaps, or that begin within a minute of its end."""
+    A fault of the radio excuses only the stands that begin within a minute of it."""
     radio, usual = scenario.radio, RadioSpec()
     losses = radio.loss, radio.edge_loss, radio.fade_share, -radio.range_m
     limits = usual.loss, usual.edge_loss, usual.fade_share, -usual.range_m
