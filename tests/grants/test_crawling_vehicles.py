@@ -1,0 +1,43 @@
+"""What becomes of parcels while vehicles with scanners crawl."""
+
+from skerry.model.tasks import State
+from skerry_testbed.history import events
+from tests.grants.test_sites import publish, with_settings
+from tests.known_issues import expect, known_issue
+from tests.sim.sim_site import HOME, SimSite
+from tests.world.floors import fleet_setup_of
+
+TOML = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\nradio.eject_radios = true\n[traffic]\n[scanner]"
+
+
+def hall(length):
+    rows = ["." * length] * 8
+    rows[1], rows[6] = "..E".ljust(length, "."), "S..".rjust(length, ".")
+    site = SimSite(fleet_setup_of(rows, TOML, [(4, 3)]))
+    site.setup = site.simulation.fleet_setup
+    site.run(8)
+    return site, site.simulation.fleet.site.plan
+
+
+def has_loaded(site):
+    return bool(site.simulation.writer.history().of(events.Handover))
+
+
+@known_issue(2733, "a robot that is marked as switched off takes parcels, and crawls")
+def test_a_robot_that_is_started_while_marked_as_switched_off_holds_no_parcel_up():
+    site, first = hall(30)
+    site.crash(0, for_s=5)
+    publish(site, first, with_settings(first, switched_off=("robot-0",)))
+    site.run(10)
+    site.save("parcel")
+    expect(site.run(90, lambda: site.has_ended("parcel"), step_s=5) or not has_loaded(site), "it crawls")
+
+
+@known_issue(2734, "a trip is allowed no more time during a crawl")
+def test_a_parcel_with_a_long_way_is_delivered_during_a_crawl():
+    site, first = hall(120)
+    publish(site, first, crawls=True)
+    site.save("parcel")
+    assert site.run(900, lambda: site.has_ended("parcel"), step_s=20) and has_loaded(site)
+    status = site.ask(HOME, "read", HOME, "parcel").status
+    expect(status.state is State.DELIVERED, status)
