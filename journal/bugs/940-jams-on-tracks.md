@@ -59,3 +59,12 @@ Its two cases in `tests/traffic/test_open_jams.py` are expected to fail. `test_a
 
 ## With lanes and lights
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
+
+Long stands became more common. Navigators alone shuttled for 400 s on 142 layouts with 8 or more solid robots, from the first 700 LIF seeds, once on each.
+
+| rules | layouts with a stand of 60 s | of 45 s | longest stand |
+| --- | --- | --- | --- |
+| f3c79fae, which has those of 0.4.0 | 7 | 13 | 322 s |
+| Lanes and lights | 12 | 26 | 141 s |
+
+The whole fuzz seed 35910002 also has a stand of 61 s now, which was not traced.
