@@ -13,7 +13,7 @@ from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import EJECT, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.induct.stand_attendant import attend
-from tests.known_issues import expect
+from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import MOMENTS, Site
 
 ROBOTS = [0, 1]
@@ -256,6 +256,16 @@ def test_a_task_whose_parcel_never_comes_ends_though_the_head_is_never_empty(sit
     for _ in range(35):
         keep_three_in_line(site)
     assert site.read("a") == "no_robot"
+
+
+@known_issue(2780, "it waits for more later parcels than the belt can hold")
+def test_such_a_task_ends_within_90_s(site):
+    site.put_on("", submitted="a")
+    site.start_robots()
+    for _ in range(90):
+        keep_three_in_line(site)
+    assert site.read("a") in ("waiting", "claimed", "no_robot")
+    expect(site.read("a") == "no_robot", len(site.conveyor.left))
 
 
 @pytest.mark.parametrize("first", ["a", ""])
