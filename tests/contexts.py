@@ -16,7 +16,7 @@ class FixedPlan:
     protocol_level = PROTOCOL_LEVEL
     earlier_eject_counts = ()
     zones = eject_places = MappingProxyType({})
-    has_had_zones = hears_rival = False
+    has_had_zones = crawls = hears_rival = False
     due_at = idle_until = inf
 
     def has(self, node):

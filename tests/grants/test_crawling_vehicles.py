@@ -33,11 +33,20 @@ def test_a_robot_that_is_started_while_marked_as_switched_off_holds_no_parcel_up
     expect(site.run(90, lambda: site.has_ended("parcel"), step_s=5) or not has_loaded(site), "it crawls")
 
 
-@known_issue(2734, "a trip is allowed no more time during a crawl")
 def test_a_parcel_with_a_long_way_is_delivered_during_a_crawl():
     site, first = hall(120)
     publish(site, first, crawls=True)
     site.save("parcel")
     assert site.run(900, lambda: site.has_ended("parcel"), step_s=20) and has_loaded(site)
     status = site.ask(HOME, "read", HOME, "parcel").status
-    expect(status.state is State.DELIVERED, status)
+    assert status.state is State.DELIVERED
+
+
+def test_a_dead_carriers_task_still_ends_in_a_crawl_that_lasts():
+    site, first = hall(30)
+    publish(site, first, crawls=True)
+    site.save("parcel")
+    assert site.run(90, lambda: has_loaded(site))
+    site.run(10)
+    site.crash(0)
+    assert site.run(2400, lambda: site.has_ended("parcel"), step_s=100)

@@ -131,6 +131,8 @@ class CarrierLeases:
                 timer.late_at = max(timer.late_at, self.trips.detour_late_at(row, now))
 
     def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
+        """A crawl is added to each trip as an emergency stop is, since trips are timed at full speed."""
+        halted |= self._context.plan_port.crawls
         for task, timer in self.timers.items():
             timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
             if (row := self._ledger.rows.get(task)) is None or not row.picked:
