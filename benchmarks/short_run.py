@@ -29,11 +29,13 @@ FIGURES = (
     "frames_sent_s",
     "allocation_s",
     "belt_wait_s",
+    "claims_kept",
 )
 
 
 def shortened(scenario: Path, warmup_s: str, duration_s: str) -> str:
     text = re.sub(r"^((warmup|duration)_s|map) = .*\n", "", scenario.read_text(), flags=re.MULTILINE)
+    text = text if "[floor]" in text else f"{text}\n[floor]\n"
     text = text.replace("[floor]", f'[floor]\nmap = "{Path(read_scenario(scenario).floor.map).resolve()}"')
     tables = re.split(r"^(?=\[)", text, flags=re.MULTILINE)
     starts_s = [float(found[1]) if (found := re.search(r"at_s = (\S+)", table)) else 0 for table in tables]
