@@ -36,7 +36,7 @@ They ran on 2027-01-10, 5 to 13 sites at a time, on four cores of a machine whos
 | --- | --- | --- | --- |
 | C12, C16 | 14 and 5 | `parcels-jump-the-line`, in both runs | Bug 2711, which is a wrong answer. The fix of bug 2470 held: each of those tasks ended `unconfirmed`. |
 | C9, G3, G5 | 7 each | the same | A parcel that was lifted in another's place keeps its waiting task. That task's turn sends the next parcel to the reject lane, and its person then misses that one and cancels it. The checks excuse such a cancel only for parcels that staff moved, and were left so. |
-| N7 | 6 | `blocked-berth`, seed 2713 | Bug 2710, which is slowness. Seed 2717 kept the limit, but its parcels too took up to 31 s against 9 s. A cut dock raised 3 s to at most 10 s. |
+| N7 | 6 | `blocked-berth`, seed 2713 | Bug 2710, which is slowness. Seed 2717 kept the limit, but its parcels too took up to 31 s against 9 s. With seed 2713, a cut dock raised 3 s to at most 10 s. |
 | B5, B6 | 199 and 29 | nine stories | Each came within 10 s after a node had waited half a second for a processor. **That is no pass.** `busy-slow-disks` was played once more with the same seed and a higher priority, to tell the two apart. It had no such failure, against 22. One run proves little. |
 | C25 | 9 | `flood-of-batches` | A batch that got no turn had 503 on a whole site, while nodes were starved. The manual allows that. |
 | C18 | 26 | `evacuations-under-faults`, `mirrors-under-faults` | A bare submission gets 428 after an evacuation, which is a [known limit](../audit/README.md#what-a-whole-run-finds). So is the next row. |
