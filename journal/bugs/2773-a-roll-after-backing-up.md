@@ -1,0 +1,13 @@
+# 2773: a vehicle that rolls off a bend touches the one behind it
+
+**Open.**
+
+**How it showed.** At 0aa28c74, seed 1017 of `tests/pilot/wandering.py` on tracks had a contact, against promise 9. That run is clean since the timing moved, but 3 of 50 other walks of 40 s on its floor have the same contact.
+The vehicles have the default data sheet, accelerate at 0.5 m/s², and turn in no time. Rings with bends of 22.5° and edges of 1 to 2 m had no contact in 112 runs.
+
+**Cause.** In each of the four contacts, a vehicle stood on a bend of about 23°, with 0.75 to 0.78 m between its middle and that of one behind it. In three it was seen to back up to there, which its rear field of 3 cm allows.
+It then drove on. A vehicle rolls through a bend of up to 25° without checking its circle, and its rear corner swung out by about 11 cm. This is not [bug 2770](2770-a-drift-into-a-half-turned-neighbour.md), which needs a drift.
+
+**Test.** `tests/pilot/test_a_roll_after_backing_up.py`.
+
+**What might fix it.** `Base.has_to_turn` could ask for a turn on the spot, which checks the circle, for any bend after a reverse. That was not tried.
