@@ -34,3 +34,6 @@ Bug 721's test could be passed by itself, if a node with the new plan closed the
 
 Another way was weighed, and not built. Nodes could keep the revoked key until a common logical time, a few seconds after the plan sets out, and all change it then. A spare bit of the heartbeat bitmap could carry that time.
 But a captured robot would be believed for those seconds too, and [the threat model](../../docs/threat-model.md) says that a node stops believing it as soon as the plan arrives.
+
+## Test
+Seed 12101 has kept promise 3 since the changes of timing after commit f3c79fae. Seeds 12102 to 12105 all break it, by 0.1 to 0.3 s in the first disagreement listed, so the test now has seed 12103.

@@ -9,7 +9,7 @@ from tests.sim.test_agreement import KeyedSite, expect_agreement, frozen_fleet, 
 @pytest.mark.full
 @known_issue(1228, "nodes with the new key don't hear those that have yet to get it")
 def test_a_large_fleet_agrees_while_a_revocation_spreads():
-    toml = 'seed = 12101\nfleet.robots = 330\nradio.mac = "csma"\n'
+    toml = 'seed = 12103\nfleet.robots = 330\nradio.mac = "csma"\n'
     toml += "burst = [{at_s = 4, tasks = 100}, {at_s = 6.05, tasks = 40}]"
     simulation = frozen_fleet(rows_of("hallbrook.map"), toml)
     site = KeyedSite(simulation)
