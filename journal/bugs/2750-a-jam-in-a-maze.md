@@ -1,7 +1,7 @@
 # 2750. A jam in a maze (open)
 
 ## How it showed
-Fuzz seed 500042474 breaks promise 7, since the changes of timing after commit f3c79fae gave it another history. Robot-1 stays within 3 m of one spot from 438 s to 506 s. The seed breaks no other promise.
+Fuzz seed 500042474 breaks promise 7, since the changes of timing after commit f3c79fae gave it another history. Robot-1 stays within 3 m of one spot from 438 s to 506 s. The seed breaks no other promise. Seed 500278014 has a stand of 66 s, and had none at f3c79fae. It has not been traced, and may be of another kind.
 
 ## Cause
 Only the robots' positions have been read. Five of the eight robots meet in a few passages that are one cell wide. Robot-1 stands in the top row from 450 s, with a carrier on one side and robot-7 on the other, and two more robots close the way down. The knot comes undone by itself, one robot at a time.
