@@ -29,9 +29,28 @@ Each run is `skerry sim COPY --seed N --drain D`. The copy is made by `shortened
 | | 272002 | - | - | 0.47 > 0.51 | 98 > 98 | 0.40 > 0.46 | 2858 > 2637 |
 | real-burst; 59, 65, 2 | 272001 | - | - | 0.35 > 0.38 | 97 > 100 | 0.56 > 0.58 | 2517 > 2658 |
 | | 272002 | - | - | 0.39 > 0.36 | 100 > 94 | 0.40 > 0.45 | 2700 > 2652 |
+| poor-radio; 60, 160, 20; against 898bc4c7 | 272001 | 6.6 > 6.7 | 7236 > 7200 | 0.30 > 0.41 | 100 > 94 | 0.82 > 0.92 | 919 > 949 |
+| merge; 0, 140, 0; against 898bc4c7 | 272001 | - | - | 0.30 > 0.48 | 75 > 73 | 0.50 > 0.55 | 768 > 959 |
 
-A dash is a figure that the short run could not give, since too many parcels were still waiting at its end. The merge of moving-storm took 1.02 > 1.12 s, and the flood's 0.29 > 0.48 s.
+A dash is a figure that the short run could not give, since too many parcels were still waiting at its end. The merge of moving-storm took 1.02 > 1.12 s, the flood's 0.29 > 0.48 s, and that of merge.toml 0.07 > 0.27 s.
 On real-peak.toml the mean of the differences in belt wait p99 is -0.2 s, with a standard error of 0.4 s. The rows with one seed would show only a large change, and no run is long enough for batteries to run low at peak.
+
+## As real processes
+[The results](../docs/results.md#as-real-processes) have the method and the main figures. These are the rest of season.toml's, as "f3c79fae > 898bc4c7", for seconds 60 to 125.
+
+| seed | steal, s | cores of robots | of induct stations | frames a second | allocation p50, s | belt wait p50, s | parcels not lifted by the end | claims kept, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 272051 | 347 > 20 | 7.69 > 3.01 | 2.19 > 1.30 | 24,000 > 9,500 | 0.18 > 0.20 | 2.2 > 2.0 | 10 > 3 of 445 | 85 > 92 |
+| 272052 | 227 > 2 | 6.31 > 3.08 | 1.87 > 1.27 | 22,500 > 9,800 | 0.17 > 0.24 | 2.4 > 3.3 | 2 > 11 of 439 | 89 > 86 |
+| 272053 | 2 > 2 | 5.64 > 2.87 | 1.72 > 1.20 | 19,600 > 9,100 | 0.15 > 0.17 | 1.3 > 1.2 | 9 > 5 of 423 | 88 > 87 |
+
+The first two runs of f3c79fae had a busy host, which inflates their cores. On the quiet pair, allocation p99 rose from 0.34 to 0.61 s, as [waves](2580-waves.md) did in simulation.
+With a drain of 15 s, over 1% of the parcels were still waiting in four of the six runs, so **season's belt wait p99 was not measured.** In all, 21 > 19 parcels were still waiting.
+
+In three-seasons.toml robots took 15.1 cores, induct stations 4.6 and the test bed 2.7. The run ends long before the scenario's split.
+
+**six-halls.toml failed on a quiet host.** Induct stations took 14 cores in the first 10 s and 17.5 later, and 98% of their samples had a thread that was blocked, as had 37% of the robots'. The emulator's lag reached 1.8 s.
+It saved none of the 584 parcels after the warm-up, and broke promises 3, 4, 5 and 6. Promise 2 was kept, and 1 and 8 were not judged. We did not keep the history, so the cause was not traced.
 
 ## What failed
 - We first gave each simulation 200 s, and 99 of 108 ran out of time. With all 32 hyperthreads busy, a second of real-peak.toml takes 1.4 s to simulate, and one of moving-storm.toml 4 s. Nine runs of skewed-burst.toml at f28d64d4 ended. They broke no promise, and had allocation p99s of 0.44 to 0.66 s.
