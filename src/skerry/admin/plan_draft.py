@@ -30,7 +30,7 @@ LINKS = {
 }
 LETTERS = {"induct": "E", "eject": "S"}
 _OPTIONAL = {
-    "robot": ("capabilities",),
+    "robot": ("capabilities", "load_positions"),
     "induct": ("zone", "heading_deg"),
     "eject": ("closed", "zone", "heading_deg"),
     "mirror": ("zone",),
@@ -93,7 +93,8 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     member = replace(
         member, heading_deg=table.heading_deg, label=check_label(table.label) if table.label else ""
     )
-    return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
+    capabilities = tuple(sorted(map(check_capability, set(table.capabilities or ()))))
+    return replace(member, capabilities=capabilities, load_positions=table.load_positions or 1)
 
 
 def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_path: Path) -> None:

@@ -14,6 +14,10 @@ from skerry.model.scanner import ScannerSettings
 PUSH_CLEAR_S = 10.0
 """A vehicle that has broken down in a berth is pushed clear after this long."""
 
+MOST_LOAD_POSITIONS = 4
+LoadPositions = Annotated[int, Meta(ge=1, le=MOST_LOAD_POSITIONS)]
+"""How many parcels a robot can carry. A *position* holds one, and can be loaded and unloaded by itself."""
+
 _SLOWED_BY_TRAFFIC = 1.15
 
 _DETOUR_S = 20.0

@@ -78,6 +78,7 @@ class UnpackedPlan:
     configs: Configs
     capabilities: Capabilities
     headings_deg: dict[NodeId, float]
+    load_positions: dict[NodeId, int]
     terms: Terms | None  # of traffic, if vehicles have scanners
 
     @classmethod
@@ -86,7 +87,8 @@ class UnpackedPlan:
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
         terms = Terms.of(signed, floor) if plan.settings.has_scanners else None
-        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg(), terms)
+        by_node = plan.capabilities(), plan.headings_deg(), plan.load_positions()
+        return cls(signed, floor, robots, strategy, configs, *by_node, terms)
 
 
 def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
@@ -299,6 +301,7 @@ class Assembly:
         context, settings = self.context, self.signed.plan.settings
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
+        context.load_positions = self._unpacked.load_positions
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct, field
 
 from skerry.floors.ground import At
 from skerry.floors.lif import LifOptions
-from skerry.model.equipment import Equipment
+from skerry.model.equipment import Equipment, LoadPositions
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import id_of, prefix_of
 from skerry.model.text_file import read_toml
@@ -56,6 +56,7 @@ class NodeTable(Table, frozen=True, kw_only=True):
     heading_deg: Heading | None = None  # stations: of a vehicle in a berth
     closed: bool | None = None  # eject stations
     capabilities: tuple[str, ...] | None = None  # robots
+    load_positions: LoadPositions | None = None  # robots
     public_key: str | None = None
     label: str | None = None  # the hub's own word for the node
 

@@ -25,7 +25,7 @@ from skerry.floors.map_file import PLAIN
 from skerry.migration import unsealed_plan
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import Capabilities
-from skerry.model.equipment import Equipment
+from skerry.model.equipment import Equipment, LoadPositions
 from skerry.model.errors import BadInput
 from skerry.model.formats import FORMAT, check_level
 from skerry.model.node_labels import NodeLabels
@@ -61,6 +61,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     zone: str = ""  # a station's (see `ledger/zones.py`)
     label: str = ""  # see `model/node_labels.py`
     former_labels: tuple[str, ...] = ()  # a draft has none: `successor` carries them on
+    load_positions: LoadPositions = 1  # a robot's
 
     @property
     def removed(self) -> bool:
@@ -195,6 +196,11 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     def capabilities(self) -> Capabilities:
         robots = self.existing(Kind.ROBOT).items()
         return Capabilities(self.capability_bits, {robot: member.capabilities for robot, member in robots})
+
+    def load_positions(self) -> dict[NodeId, int]:
+        """Of the robots that have several."""
+        robots = self.existing(Kind.ROBOT).items()
+        return {robot: member.load_positions for robot, member in robots if member.load_positions > 1}
 
     def headings_deg(self) -> dict[NodeId, float]:
         return {node: one.heading_deg for node, one in self.nodes.items() if one.heading_deg is not None}

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
@@ -141,6 +142,7 @@ class Lift(Struct, frozen=True):
     station: str  # a station's name, or "reject"
     task: str = ""  # of the parcel; empty for a drop into a reject lane
     is_forced: bool = False  # such a drop, which is to be made even though the vehicle's sensor shows no load
+    position: int = 0  # the vehicle's load position, from 0
 
     @property
     def delivers(self) -> bool:
@@ -152,6 +154,19 @@ Aim = Lift | Cell | None
 
 UNKNOWN_LIFT = "unknown"
 """Begins an id that no file has, for the last lift of a vehicle that has forgotten it."""
+
+
+class Sensed(Struct, frozen=True):
+    """What a vehicle's sensor shows of one load position. Each field is as in `Pose`."""
+
+    loaded: bool | None = None
+    load_id: str = ""
+    label: Label | None = None
+    unique_load_id: bool = False
+    presumed_empty: bool = False
+
+
+_UNSENSED = Sensed()
 
 
 class Pose(Struct, frozen=True):
@@ -182,6 +197,16 @@ class Pose(Struct, frozen=True):
     load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
     fumbled_lift: str = ""  # the id of one that has failed with nothing aboard; said before it is tried again
     progress: Progress | None = None  # of a vehicle that takes orders
+    # A vehicle that has several load positions gives one record for each, in place of the fields above that
+    # `Sensed` has. Each must hold one parcel, which no lift at another position moves: loads are not stacked.
+    positions: tuple[Sensed, ...] = ()
+
+    def of_position(self, position: int) -> "Pose":
+        """The pose, as if the vehicle had only that load position."""
+        if not self.positions and position == 0:
+            return self
+        sensed = self.positions[position] if position < len(self.positions) else _UNSENSED
+        return replace(self, positions=(), **asdict(sensed))
 
 
 class Chassis(Protocol):

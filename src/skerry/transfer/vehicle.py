@@ -19,6 +19,7 @@ from skerry.model.ports import (
     Disk,
     Docking,
     Link,
+    Load,
     NodeContext,
     Route,
     VehicleState,
@@ -248,8 +249,13 @@ class ChassisVehicle:
             other_name=other_name(deck, pose),
             loading=deck.loading,
         )
+        state = replace(state, room=int(deck.label is None), rejected_loading=deck.loading)
+        if deck.label:
+            aboard = Load(deck.label, 0, deck.loading, state.evidence, state.other_name, state.handling)
+            state = replace(state, loads=(aboard,))
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
-            return replace(state, deck=dropped, handling=True, dropped=None), state
+            loads = (Load(dropped, 0, deck.loading, is_lifted=True),)
+            return replace(state, deck=dropped, handling=True, dropped=None, loads=loads, room=0), state
         return (state,)
 
     def _recalled_to(self, pose: Pose | None) -> Cell | None:

@@ -87,6 +87,11 @@ class FleetSetup:
         chosen = sorted(scenario.rng("capabilities").sample(self.robots, able))
         self.capabilities: dict[NodeId, tuple[str, ...]] = dict.fromkeys(chosen, (OVERSIZE,))
         """Of the robots that have any."""
+        positions, share = scenario.fleet.load_positions, scenario.fleet.multi_load_share
+        able = max(round(share * len(self.robots)), 1) if share and positions > 1 else 0
+        chosen = sorted(scenario.rng("load positions").sample(self.robots, able))
+        self.load_positions: dict[NodeId, int] = dict.fromkeys(chosen, positions)
+        """Of the robots that have several."""
         rng, clocks = scenario.rng("clocks"), scenario.clocks
         self.clocks: dict[NodeId, NodeClock] = {}
         for node in self.nodes:

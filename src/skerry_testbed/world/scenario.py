@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from skerry.floors.floor import Floor, read_floor
 from skerry.floors.lif import LifFile, LifOptions, is_lif
-from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
+from skerry.model.equipment import BatteryModel, Equipment, LoadPositions, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import CAPACITY, Kind
 from skerry.model.scanner import Scanner, ScannerSettings
@@ -84,6 +84,8 @@ class FleetSpec(_Table, frozen=True):
     accel_m_s2: Amount = 0.0
     turn_s: Amount = 0.0
     oversize_share: Share = 0.0
+    load_positions: LoadPositions = 1
+    multi_load_share: Share = 1.0
 
 
 class BatterySpec(BatteryModel, frozen=True, kw_only=True):

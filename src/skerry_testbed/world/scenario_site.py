@@ -81,7 +81,8 @@ class ScenarioSite:
         public_key = public_key_of(self.secret_of(node))
         if kind_of(node) is Kind.ROBOT:
             capabilities = self._fleet_setup.capabilities.get(node, ())
-            return Member(dock=address, public_key=public_key, capabilities=capabilities)
+            member = Member(dock=address, public_key=public_key, capabilities=capabilities)
+            return replace(member, load_positions=self._fleet_setup.load_positions.get(node, 1))
         cell = None if is_mirror(node) else self._fleet_setup.floor.cell_of(node)
         return Member(dock=address, wire=address, cell=cell, public_key=public_key, zone=zone)
 
