@@ -13,7 +13,7 @@ The robot passes a name that is not its label's barcode to the chute, and the ch
 `test_so_does_a_parcel_that_was_saved_after_the_pick_had_been_ordered` in `tests/transfer/test_barcodes.py`, with the belt's station up and down.
 
 ## Cost
-The task reads `picked_up` until its carrier reaches the chute. A mirror makes one more round trip for a vehicle that names its loads in its own way.
+The task still read `picked_up` until its carrier reached the chute (bug 2711). A mirror makes one more round trip for a vehicle that names its loads in its own way.
 
 ## What was tried and failed
 Two other fixes were only reasoned through. Bringing the order's list up to date fails if the dock link is cut meanwhile. Looking for the name among all the ledger's tasks would reject every parcel of a vehicle whose counter runs through the site's old barcodes.

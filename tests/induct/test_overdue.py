@@ -337,9 +337,9 @@ def test_an_emergency_stop_of_the_fleet_is_not_held_against_a_carrier(
     assert site.outcome("p") == outcome
 
 
-@known_issue(2771, "with no open task, a chute is asked only every 4 s, and yet its silence counts as proof")
 @pytest.mark.parametrize("back_after_s", [200, 202])
 def test_a_brief_return_between_two_tasks_ends_the_silence(back_after_s) -> None:
+    """Bug 2771."""
     site = FakeSite(robots=0, late=[EJECT])
     site.submit("earlier")
     site.run(10)
@@ -350,7 +350,7 @@ def test_a_brief_return_between_two_tasks_ends_the_silence(back_after_s) -> None
     site.crash(EJECT)
     site.submit("p")
     site.run(265)
-    expect(site.outcome("p") == "waiting", site.outcome("p"))
+    assert site.outcome("p") == "waiting"
     site.run(30)
     assert site.outcome("p") == "eject_down"
 

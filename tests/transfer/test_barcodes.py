@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -96,8 +95,9 @@ def test_so_does_a_parcel_that_was_saved_after_the_pick_had_been_ordered(monkeyp
     assert site.follow("P", for_s=30) == ["unconfirmed"]
 
 
-@known_issue(2711, "only the chute has the ledger look at the barcode")
 def test_a_parcel_whose_place_a_later_one_took_never_reads_picked_up(monkeypatch):
+    """Bug 2711."""
+
     def swap(site):
         site.swaps["P"] = "Q"
         site.at(site.now, lambda: site.submit("Q"))
@@ -111,4 +111,4 @@ def test_a_parcel_whose_place_a_later_one_took_never_reads_picked_up(monkeypatch
         if status := site.ask(HOME, "read", HOME, "P").status:
             said.add(status.state.value)
     assert (site.places["P"], site.places["Q"]) == ("stand", "reject")
-    expect("picked_up" not in said, "P read picked_up, though it never left its belt")
+    assert "picked_up" not in said

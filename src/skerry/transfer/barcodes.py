@@ -2,8 +2,9 @@
 
 That name may be the parcel's barcode, or only the vehicle's own number. It counts as a barcode if it is that
 of another parcel which is on the belt or has lately left it, or if the vehicle has been reporting barcodes.
-The vehicle knows only of parcels that were saved before its pick was ordered. So it also passes the name on
-to the ledger, which looks for it among the later ones before it permits the drop.
+The vehicle knows only of parcels that were saved before its pick was ordered. So it also passes the name on.
+The belt looks for it among the later ones before the task reads `picked_up`, and the ledger before it permits
+the drop.
 """
 
 from collections.abc import Iterable
@@ -21,6 +22,10 @@ _COUNTER_DIGITS = 3  # a vehicle that counts its loads would often meet a barcod
 
 def digests_of(tasks: Iterable[str]) -> bytes:
     return b"".join(_digest(barcode_of(task)) for task in islice(tasks, _DIGESTS_MAX))
+
+
+def names_one_of(name: str, tasks: Iterable[str]) -> bool:
+    return bool(name) and name in map(barcode_of, tasks)
 
 
 def other_name(deck: Deck, pose: Pose) -> str:

@@ -18,7 +18,7 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from hashlib import blake2b
 from itertools import chain, islice
 from math import inf
@@ -29,7 +29,7 @@ from msgspec.structs import replace
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
-from skerry.transfer.barcodes import digests_of
+from skerry.transfer.barcodes import digests_of, names_one_of
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import (
@@ -37,6 +37,7 @@ from skerry.transfer.interlock import (
     AskClear,
     Clear,
     DeferStop,
+    Ended,
     Go,
     MayResume,
     Resume,
@@ -156,6 +157,8 @@ class InterlockedBelt:
                 self._on_may_resume(robot, question)
             case robot, Clear(self._rivals_nonce):
                 self._note_rivals(self._rivals - {robot})
+            case robot, Ended() as ended if names_one_of(ended.other_name, self._mistakable()):
+                self._end.on_signal(robot, replace(ended, evidence=ended.evidence | Evidence.MISTAKEN))
             case robot, signal:
                 (self._roll_call or self._end).on_signal(robot, signal)
         return True
@@ -331,7 +334,6 @@ class InterlockedBelt:
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
         has_a_rival = self.has_a_sensor() and bool(self.rivals() - {entry.robot})
-        left = (islice(reversed(tasks), _LATELY_LEFT) for tasks in (self._gone, self._diverted))
         go = Go(
             self._end.nonce(),
             entry.hold or b"",
@@ -340,10 +342,15 @@ class InterlockedBelt:
             may_withdraw=self._profile.takes_back or self._context.equipment.is_fifo,
             has_a_rival=has_a_rival,
             goes_by_order=self.goes_by_order(),
-            others=digests_of(chain(*left, self._waiting)),
+            others=digests_of(self._mistakable()),
             loading=entry.loading,
         )
         self._end.follow(entry.robot, go)
+
+    def _mistakable(self) -> Iterator[str]:
+        """The parcels that a pick could get."""
+        left = (islice(reversed(tasks), _LATELY_LEFT) for tasks in (self._gone, self._diverted))
+        return chain(*left, self._waiting)
 
     def _name(self, task: str, robot: NodeId, number: int) -> bytes:
         """Of a loading's hold. A vehicle makes no lift twice under one name."""

@@ -122,6 +122,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: Evidence = Evidence.NONE  # that a lift which it has made has moved anything
     is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
+    other_name: str = ""  # its own name for what it has picked, if that is not the label's barcode
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):

@@ -27,6 +27,7 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
+from skerry.transfer.barcodes import other_name
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import is_missing, sensor_agrees
 from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
@@ -434,7 +435,9 @@ class VehicleEnd:
         deck = self._file.deck
         is_aboard = deck.carries(go.task) and self.pose is not None and self.pose.loaded
         was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
-        return Ended(go.nonce, True, evidence=self.evidence(go.task, is_aboard or was_aboard))
+        name = other_name(deck, self.pose) if is_aboard and self.pose else ""
+        evidence = self.evidence(go.task, is_aboard or was_aboard)
+        return Ended(go.nonce, True, evidence=evidence, other_name=name)
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

@@ -1,8 +1,8 @@
 """Measures for how long each eject station has been silent, by asking it while it has open tasks.
 
 Silence proves nothing to a station that is itself cut off or paused. So it is not measured by the clock, but
-summed over questions that went unanswered *while somebody else on the wire did answer*. While it has
-open tasks, a silent station is also pinged ten times a second, so that loss can't hide a brief return. Only a
+summed over questions that went unanswered *while somebody else on the wire did answer*. Once it has had
+a task, a silent station is also pinged ten times a second, so that no brief return is missed. Only a
 silence throughout which the ledger could commit decides an outcome, or a far longer sum of such silences.
 A station with no mirrors may hear nobody at all. Its caller says after how long it goes on without a witness.
 A question that still waits for this station's own disk has not been asked, so nothing is judged by it.
@@ -43,6 +43,10 @@ class _Watch:
     probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     summed_s: float = 0.0  # all those parts of it in which the ledger worked
+
+    @property
+    def is_counting(self) -> bool:
+        return self.missed and not self.probe_only
 
     def on_sent(self) -> None:
         self.is_at_the_gate = False
@@ -96,7 +100,7 @@ class EjectMonitor:
     @property
     def is_counting_silence(self) -> bool:
         """Whether a silence is adding up that may decide an outcome, even if only that of a later task."""
-        return any(watch.missed and not watch.probe_only for watch in self._watches.values())
+        return any(watch.is_counting for watch in self._watches.values())
 
     def watch(self, eject: NodeId) -> None:
         """Asks it at the next step, and from then on until it answers."""
@@ -186,7 +190,7 @@ class EjectMonitor:
                 watch.is_at_the_gate, watch.was_held_up = True, False
                 self._once_sent(watch.on_sent)
             wake = min(wake, watch.judge_at, watch.asked_at + _URGENT_S if watch.missed else inf)
-        if missing := [eject for eject, watch in self._watches.items() if watch.missed and eject in wanted]:
+        if missing := [eject for eject, watch in self._watches.items() if watch.is_counting]:
             if now >= self._call_at:
                 self._call_at = now + _CALL_GAP_S
                 for eject in missing:
