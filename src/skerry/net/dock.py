@@ -8,6 +8,9 @@
                                               station: ReceiptStored     once its own disk has the receipt
                                               station: ReceiptCommitted  once the ledger has it
 
+A robot that has room for another parcel says `Ready` again after each pick, until a `Welcome` sends it off.
+Each `Grant` gives it the *tour*: the chutes of all the parcels aboard, in the order of their unloading.
+
 A robot that was unloaded stays at the eject station until it has heard one of those two. Until it hears
 `ReceiptCommitted`, it says `Dropped` at every station, or `Rejected` if it used the reject lane. One that an
 emergency stop has caught on a station's cell says `Halted`, and one whose lift is late says `Lifting`.
@@ -21,6 +24,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.msgpack import Decoder
 
+from skerry.floors.tours import Stop
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, LoadingNumber, NodeContext
@@ -36,7 +40,11 @@ PRESENT_S = 1.6
 UNLOADING_TURN_S = 5.0
 """A carrier gives up the berth after this. It is long enough to tell a silent station from a slow one."""
 
+LONGEST_DWELL_S = 60.0
+"""A robot with a parcel waits no longer than this for the next, even if no station sends it off."""
+
 _CHUTES_MAX = 16
+_STOPS_MAX = 4
 AVOID_MAX = 8
 
 
@@ -51,6 +59,8 @@ class Ready(_Message, frozen=True, tag=1):
     status: bytes = b""  # the robot's status report, for display only
     service_version: int = 0  # of the `ServiceState` that it follows
     clock_s: float = 0.0  # the logical time by which traffic's lights run; docks pass on the later one
+    room: int = 1  # for so many more parcels
+    aboard: int = 0  # how many it has, all of which this station has loaded since the robot came
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -61,6 +71,7 @@ class Welcome(_Message, frozen=True, tag=2):
     overrules: int = 0  # a version that the robot has named, and that a quorum of the stations doesn't have
     make_way: bool = False  # a robot may be in the line with `AskOutcome`, or for an interrupted loading
     clock_s: float = 0.0  # as in `Ready`
+    sends_off: bool = False  # the robot is to leave with the parcels that it has
 
 
 class Leaving(_Message, frozen=True, tag=3):
@@ -77,6 +88,7 @@ class Grant(_Message, frozen=True, tag=5):
     has_other_chutes: bool = False  # than the one on the label
     chutes: Annotated[tuple[NodeId, ...], Meta(max_length=_CHUTES_MAX)] = ()  # only to keep out of their way
     loading: int = 0  # the number of the one for which the token is
+    tour: Annotated[tuple[Stop, ...], Meta(max_length=_STOPS_MAX)] = ()  # empty if this parcel is alone
 
 
 class Arrived(_Message, frozen=True, tag=6):
