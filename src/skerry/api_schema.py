@@ -255,6 +255,28 @@ class FloorPlan(_Record):
     ] = field(default_factory=list)
 
 
+class Dispatch(_Record):
+    robot: str
+    place: Annotated[str | None, _doc("Null if a later plan has moved or removed that place.")]
+    spot: Annotated[Place, _doc("Where it is to park.")]
+    digest: Annotated[int, _doc("For this robot, in place of the fleet's `digest`.")]
+
+
+class FleetOrders(_Record):
+    version: Annotated[int, _doc("A station with a lower one has missed a pause or the end of one.")] = 0
+    fleet_is_paused: bool = False
+    paused: Annotated[list[str], _doc("The places that are paused.")] = field(default_factory=list)
+    sent: list[Dispatch] = field(default_factory=list)
+    places: Annotated[
+        dict[str, tuple[float, float, float, float]], _doc("The plan's: x and y of two opposite corners.")
+    ] = field(default_factory=dict)
+    digest: Annotated[int, _doc("A robot that has heard all of this reports it as its `orders`.")] = 0
+
+    @property
+    def has_a_pause(self) -> bool:
+        return self.fleet_is_paused or bool(self.paused)
+
+
 class RobotSighting(_Record):
     name: str
     age_s: Annotated[float, _doc("The report is at least this old.")]
@@ -267,6 +289,8 @@ class RobotSighting(_Record):
     held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
     fault: Annotated[VehicleFault | None, _doc("What keeps its vehicle from working.")] = None
     highest_level: Annotated[int, _doc("The protocol level up to which its release reads.")] = 1
+    orders: Annotated[int, _doc("The digest of the orders that it follows, as in `/v1/orders`.")] = 0
+    waits_at: Annotated[Place | None, _doc("The cell that it has long found taken, on its way.")] = None
 
 
 class RobotList(_Record):
@@ -280,6 +304,7 @@ class RobotList(_Record):
         dict[str, int],
         _doc("By robot and chute. A station with a lower one has missed a drain or an undoing."),
     ] = field(default_factory=dict)
+    orders: FleetOrders = field(default_factory=FleetOrders)
 
 
 class EjectSighting(_Record):

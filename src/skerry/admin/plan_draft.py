@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skerry.admin.locations import check_zone
 from skerry.admin.site_floor import site_floor
 from skerry.admin.uniqueness import check_nothing_is_shared
+from skerry.fleet_orders.places import check_places
 from skerry.floors.floor import Floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
@@ -50,6 +51,8 @@ def read_draft(path: Path) -> Draft:
             nodes[node] = replace(_member(prefix_of(node), typed, floor), public_key=_public_key(name, typed))
     with blaming(path, "floor.closed"):
         layout = _layout(floor, [aisle for aisle in site.floor.closed if not isinstance(aisle, str)])
+    with blaming(path, "places"):
+        check_places(site.places, floor)
     tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
     draft = Draft(layout, nodes, _settings(site, path), tokens, edited_from=site.edited_from)
     with blaming(path):
@@ -142,6 +145,7 @@ def _settings(site: SiteFile, path: Path) -> Settings:
         induct=site.induct,
         eject=site.eject,
         switched_off=tuple(map(name_of, off)) or UNSET,
+        places=dict(sorted(site.places.items())) or UNSET,
     )
     config_of(settings, {}, path)
     return settings

@@ -1,13 +1,14 @@
 """What `skerry status` says of a whole hub: each induct station, the fleet in one line, and what is wrong."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 
-from skerry.client import Alarm, Client, HubStatus, Reply, Station
-from skerry.client.site_problems import Trouble, duration_in_words, undated_in_words
+from skerry.client import Alarm, Client, HubStatus, Reply, Robot, Station
+from skerry.client.alarms import some_of
+from skerry.client.site_problems import Trouble, duration_in_words, undated_in_words, wait_in_words
 from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
@@ -51,6 +52,8 @@ def _lines(status: HubStatus) -> Iterator[str]:
         charges = [robot.charge for robot in status.robots if robot.charge is not None and not robot.silent]
         mean = f"; mean charge {sum(charges) / len(charges):.0%}" if charges else ""
         yield f"robots: {_counted(doing)}{mean}"
+        yield from _dispatches_in_words(status)
+        yield from _waits_in_words(status.robots)
     if status.ejects:
         states = Counter(
             "closed" if eject.closed else "drained" if eject.drained else "silent" if eject.silent
@@ -65,6 +68,21 @@ def _lines(status: HubStatus) -> Iterator[str]:
             yield f"note: {station.name} {undated_in_words(station)}"
     yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
     yield from _alarms_in_words(status.alarms)
+
+
+def _dispatches_in_words(status: HubStatus) -> Iterator[str]:
+    places, groups = {robot.name: robot.place for robot in status.robots}, defaultdict(list)
+    for one in status.orders.sent:
+        how = "parked in" if places.get(one.robot) == one.spot else "sent to"
+        groups[f"{how} {one.place or 'a place that the plan no longer has'}"].append(one.robot)
+    yield from (f"  {where}: {some_of(robots)}" for where, robots in sorted(groups.items()))
+
+
+def _waits_in_words(robots: list[Robot]) -> Iterator[str]:
+    waiting = [robot for robot in robots if robot.waits_at]
+    yield from (f"  {robot.name} {wait_in_words(robot)}" for robot in waiting[:_LISTED])
+    if len(waiting) > _LISTED:
+        yield f"  and {len(waiting) - _LISTED:,} more wait; --json lists them all"
 
 
 def _alarms_in_words(alarms: list[Alarm]) -> Iterator[str]:

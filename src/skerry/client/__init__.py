@@ -6,14 +6,16 @@ outcomes into one. `search` finds a barcode, `batches` sends many writes at once
 chutes serve each destination. `status_poller` joins what the stations have heard of robots and eject
 stations, and `site_problems` says what is wrong in that picture. `causes` and `shared_faults` group those
 problems into `alarms`. `cutoffs` lists the parcels at risk, and raises a destination's priority.
+`orders` finds out which robots have heard a pause, and `waits` which robot stands in whose way.
 """
 
-from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, StandStop, Station, Task
+from skerry.api_schema import Evacuation, FleetOrders, FloorPlan, GoneTask, Place, StandStop, Station, Task
 from skerry.client.alarms import Alarm
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
 from skerry.client.cursor_file import CursorFile
 from skerry.client.cutoffs import AtRisk, Raised
+from skerry.client.orders import Heard
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.search import Found
@@ -29,12 +31,14 @@ __all__ = [
     "Destination",
     "Eject",
     "Evacuation",
+    "FleetOrders",
     "FloorPlan",
     "Found",
     "Full",
     "Gap",
     "Gone",
     "GoneTask",
+    "Heard",
     "HubStatus",
     "Outcome",
     "Place",

@@ -14,6 +14,7 @@ _IN_FULL = 3  # problems of one kind beneath an alarm
 _NAMED = 10
 
 _MILD = (
+    Trouble.PAUSED,
     Trouble.CHUTE_FULL,
     Trouble.DRAIN_PENDING,
     Trouble.PARCELS_AT_RISK,
@@ -28,6 +29,9 @@ _MILD = (
 _REMEDIES = {
     Trouble.STATION_DOWN: "Check its power and its cable, and restart it.",
     Trouble.STATION_NOT_READY: "See to what it names, and put parcels on other belts meanwhile.",
+    Trouble.PAUSED: "End the pause with `skerry resume` when you are ready. No parcel is given up meanwhile.",
+    Trouble.ORDER_UNHEARD: "Keep clear of it. If this lasts, bring it within radio range of another robot.",
+    Trouble.BERTHS_BLOCKED: "Go to the station, and move whatever stands in its berths or on the way in.",
     Trouble.STAND_STOPPED: "Go to the stand. It loads nothing until you have answered.",
     Trouble.HARDWARE_FAULT: "Check that device and its cable. The station's log has the details.",
     Trouble.RIVAL_PLAN: "Join the two plans. Until then, the nodes on the other plan do no work here.",

@@ -16,6 +16,7 @@ from urllib.parse import urlencode
 from skerry.api_schema import Drain, Evacuation, FloorPlan, Task, TaskPage
 from skerry.client.batches import Batches, Redirection, Submission, change_of
 from skerry.client.cutoffs import AtRisk, Raised, at_risk, raise_priority
+from skerry.client.orders import HEARD_WITHIN_S, Heard, pause_path, who_has_heard
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.replies import NO_ANSWER, Refused, Reply, Unknown
 from skerry.client.search import Found, search
@@ -216,6 +217,40 @@ class Client:
             return reply if is_stored else Reply.problem(NO_ANSWER, saved.detail)
 
         return stored if (stored := self.transport.patiently(read)).ok else saved
+
+    def pause(self, place: str | None = None) -> None:
+        """Stops the fleet, or the robots in one of the plan's places. This is no safety stop.
+
+        It returns once the order is saved. `who_has_heard` says which robots follow it.
+        """
+        self._order("PUT", pause_path(place))
+
+    def resume(self, place: str | None = None) -> None:
+        """Ends that pause, and no other."""
+        self._order("DELETE", pause_path(place))
+
+    def send(self, robots: Names, place: str) -> None:
+        """Drains robots, which then park in a place. `Refused` with 409: it has no room for the next one."""
+        for robot in self._robots(robots):
+            self._order("PUT", f"/v1/nodes/{robot}/place", {"place": place})
+
+    def release(self, robots: Names) -> None:
+        """Puts robots back in service, whether they were sent to a place or only drained."""
+        for robot in self._robots(robots):
+            self.drain(robot, False)
+
+    def who_has_heard(self, robots: Names | None = None, wait_s: float = HEARD_WITHIN_S) -> Heard:
+        """Waits for these robots, or all, to report that they follow the orders that are now in force."""
+        return who_has_heard(self.transport, None if robots is None else self._robots(robots), wait_s)
+
+    def _order(self, method: str, path: str, body: Body = None) -> None:
+        self.transport.insist_at_any(self.transport.stations, method, path, body).as_type(object)
+
+    def _robots(self, robots: Names) -> list[str]:
+        names = list(map(self.name_of, [robots] if isinstance(robots, str) else robots))
+        if others := [name for name in names if kind_of(id_of(name)) is not Kind.ROBOT]:
+            raise BadInput(f"{others[0]}: expected a robot")
+        return names
 
     def name_head(self, induct: str, stop: int, barcode: str | None) -> None:
         """Passes on which parcel a person sees at the head of a stopped stand, or None if it is empty.

@@ -14,10 +14,10 @@ from skerry.api_schema import Station
 from skerry.client import shared_faults
 from skerry.client.alarms import Alarm, alarm_of
 from skerry.client.shared_faults import awaited_by, lagging_behind
-from skerry.client.site_problems import Eject, Problem, Robot, Trouble
+from skerry.client.site_problems import THE_FLEET, Eject, Problem, Robot, Trouble
 
 _STOPS_A_ROBOT = (Trouble.ROBOT_FLAT, Trouble.ROBOT_SILENT, Trouble.VEHICLE_FAULT, Trouble.ROBOT_ESTOPPED)
-_STOPS_A_BELT = (Trouble.STAND_STOPPED, Trouble.HARDWARE_FAULT, Trouble.STATION_NOT_READY)
+_STOPS_A_BELT = (Trouble.STAND_STOPPED, Trouble.HARDWARE_FAULT, Trouble.BERTHS_BLOCKED, Trouble.STATION_NOT_READY)
 _FILLS_A_CHUTE = (Trouble.CHUTE_OUT_OF_SERVICE, Trouble.CHUTE_FULL)
 _BREAKS_A_CHUTE = (Trouble.EJECT_SILENT, Trouble.HARDWARE_FAULT)
 _TAKES_A_STATION_OUT = (Trouble.STATION_DOWN, Trouble.STATION_NOT_READY, Trouble.EJECT_SILENT)
@@ -90,9 +90,9 @@ class _Diagnosis:
             case Trouble.PARCELS_UNFETCHED | Trouble.PARCELS_AT_RISK:
                 return self._of(node, _STOPS_A_BELT) or self._fleet_stop
             case Trouble.PARCELS_BLOCKED | Trouble.PARCELS_HELD_UP:
-                return self._chute_stop
+                return self._chute_stop or (self._pause if problem.kind is Trouble.PARCELS_HELD_UP else None)
             case Trouble.PARCELS_OVERDUE:
-                return self._carrier_stop
+                return self._pause or self._carrier_stop
             case Trouble.CHUTE_FULL | Trouble.CHUTE_OUT_OF_SERVICE:  # a faulty chute counts as full
                 return self._of(node, [Trouble.HARDWARE_FAULT])
             case Trouble.DRAIN_PENDING:
@@ -119,9 +119,15 @@ class _Diagnosis:
         faults = {one and self._firsts.get(one, one) for one in problems}
         return faults.pop() if len(faults) == 1 else None
 
+    @property
+    def _pause(self) -> Problem | None:
+        return self._found.get((THE_FLEET, Trouble.PAUSED))
+
     @cached_property
     def _fleet_stop(self) -> Problem | None:
-        """The fault that has stopped most of the robots, if none is left at work."""
+        """A pause, or the fault that has stopped most of the robots, if none is left at work."""
+        if self._pause:
+            return self._pause
         stops = [self._of(one.name, _STOPS_A_ROBOT) for one in self._robots.values() if not one.drained]
         if not all(stops):
             return None

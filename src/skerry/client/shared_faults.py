@@ -20,6 +20,7 @@ _BESIDE = range(-2, 3)  # in cells, or in metres on a LIF layout
 _OF_THE_SETTINGS = (VehicleFault.BROKER, VehicleFault.TLS, VehicleFault.LOGIN, VehicleFault.STAND_IN)
 _CHECK_THE_WIRE = "Check the switch, the cables and the power that they share."
 _OF_THE_WHOLE_SITE = {
+    Trouble.ORDER_UNHEARD: "robots have not heard the last order",
     Trouble.RIVAL_PLAN: "stations have heard a node on a rival plan",
     Trouble.PARCELS_AT_RISK: "stations have parcels that may miss a cutoff",
     Trouble.PARCELS_BLOCKED: "stations have parcels that no chute can take",

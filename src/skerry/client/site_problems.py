@@ -3,15 +3,15 @@
 A `Robot` or an `Eject` is put together from what all the induct stations have heard of it.
 """
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from enum import StrEnum
 from itertools import product
 from math import hypot
 
 from msgspec import Struct
 
-from skerry.api_schema import Place, StandStop, Station
-from skerry.model.requests import DRAINED
+from skerry.api_schema import FleetOrders, Place, StandStop, Station
+from skerry.model.requests import BERTHS_BLOCKED, DRAINED
 from skerry.model.telemetry import LOW_CHARGE, Activity
 from skerry.model.vehicle_faults import VehicleFault
 
@@ -20,6 +20,9 @@ _BLOCKING_CELLS = 15
 _NAMED = 3
 _SWITCHED_OFF = "`skerry plan switched-off` for a robot that is off and can't move"
 _WARNS_FROM = 0.5  # of the time until a station forgets tasks, as in deploy/alerts.yml
+_NO_ORDERS = FleetOrders()
+THE_FLEET = "the fleet"
+"""Stands for the node of a problem that concerns all robots."""
 
 
 class Robot(Struct, frozen=True, kw_only=True):
@@ -36,6 +39,10 @@ class Robot(Struct, frozen=True, kw_only=True):
     held_up: bool = False  # another robot had just stood in its way for seconds
     fault: VehicleFault | None = None  # what keeps its vehicle from working
     highest_level: int | None = None  # the protocol level up to which its release reads
+    sent_to: str | None = None  # the place to which an operator has sent it
+    lacks_orders: bool = False  # by its last report, it has not heard the latest pause, dispatch or end of one
+    waits_at: Place | None = None  # the cell that it has long found taken, on its way
+    waits_for: str | None = None  # the robot that was last seen there
 
     @property
     def low(self) -> bool:
@@ -70,8 +77,11 @@ class Trouble(StrEnum):
 
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
+    PAUSED = "paused"
+    ORDER_UNHEARD = "order_unheard"
     STAND_STOPPED = "stand_stopped"
     HARDWARE_FAULT = "hardware_fault"
+    BERTHS_BLOCKED = "berths_blocked"
     RIVAL_PLAN = "rival_plan"
     PLAN_CRAWLS = "plan_crawls"
     STATION_FULL = "station_full"
@@ -103,9 +113,14 @@ class Problem(Struct, frozen=True):
 
 
 def problems_of(
-    stations: Sequence[Station], robots: Sequence[Robot], ejects: Sequence[Eject], unasked: Sequence[str] = ()
+    stations: Sequence[Station],
+    robots: Sequence[Robot],
+    ejects: Sequence[Eject],
+    unasked: Sequence[str] = (),
+    orders: FleetOrders = _NO_ORDERS,
 ) -> list[Problem]:
-    """What an operator has taken out of service is no problem: retired, drained or closed.
+    """What an operator has taken out of service is no problem: retired, drained or closed. A pause is
+    listed, since it stops the work, and is easily forgotten.
 
     `unasked` are the induct stations in service for which the client has no address.
     """
@@ -114,6 +129,7 @@ def problems_of(
     found += [Problem(Trouble.STATION_DOWN, name, unknown) for name in unasked]
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
+    found += _of_orders(orders, robots)
     found += _of_blockers(robots)
     found += _of_awaited_robots(stations)
     silent = [eject for eject in ejects if eject.silent and not (eject.closed or eject.drained)]
@@ -122,7 +138,8 @@ def problems_of(
     if not any(problem.kind is Trouble.STATION_DOWN for problem in found):
         found += _of_unwatched(stations, ejects)
         found += _of_unheard(robots, ejects, {problem.node for problem in found})
-    return sorted(found, key=lambda problem: list(Trouble).index(problem.kind))
+    ranks = {kind: rank for rank, kind in enumerate(Trouble)}
+    return sorted(found, key=lambda problem: ranks[problem.kind])
 
 
 def duration_in_words(seconds: float) -> str:
@@ -155,7 +172,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.stand_stop:
         yield Problem(Trouble.STAND_STOPPED, name, _of_stand(name, station.stand_stop))
     if station.fault:
-        yield Problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
+        kind = Trouble.BERTHS_BLOCKED if station.fault.startswith(BERTHS_BLOCKED) else Trouble.HARDWARE_FAULT
+        yield Problem(kind, name, f"has a fault: {station.fault}")
     if station.hears_rival_plan:
         text = "has heard a node on a rival plan, which can't work with it: run `skerry plan apply`"
         yield Problem(Trouble.RIVAL_PLAN, name, text)
@@ -248,7 +266,7 @@ def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Contai
 
 
 def _of_robot(robot: Robot) -> Iterator[Problem]:
-    where = "" if robot.place is None else f"at x={robot.place.x}, y={robot.place.y}"
+    where = "" if robot.place is None else f"at {_in_words(robot.place)}"
     where += ", with a parcel" if robot.loaded else ""
     if robot.activity is Activity.FLAT:
         yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
@@ -261,6 +279,7 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
     elif robot.fault:
         text = robot.fault.in_words + (f"; last seen {where}" if where else "")
+        text += f"; it {wait_in_words(robot)}" * bool(robot.waits_at)
         yield Problem(Trouble.VEHICLE_FAULT, robot.name, text)
     elif robot.activity is Activity.ESTOPPED:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
@@ -268,10 +287,31 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         yield Problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")
 
 
-def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
-    """No robot can see who is in its way. So each that is held up counts against the nearest that can't move.
+def _of_orders(orders: FleetOrders, robots: Sequence[Robot]) -> Iterator[Problem]:
+    """A robot that has long been silent matters only while it should stand still."""
+    for name in [THE_FLEET] * orders.fleet_is_paused + [f"the place {place}" for place in orders.paused]:
+        yield Problem(Trouble.PAUSED, name, "is paused by an operator. That is no safety stop")
+    for robot in robots:
+        if robot.lacks_orders and (orders.has_a_pause or not robot.silent or robot.activity is Activity.PAUSED):
+            doing = "still be paused" if robot.activity is Activity.PAUSED else "not follow it"
+            where = f"; last seen at {_in_words(robot.place)}" if robot.place else ""
+            yield Problem(Trouble.ORDER_UNHEARD, robot.name, f"has not heard the last order, and may {doing}{where}")
 
-    A drained robot is no exception, since it still takes room.
+
+def wait_in_words(robot: Robot) -> str:
+    """It goes on from the robot's name. Empty unless the robot has long been held up."""
+    if robot.waits_at is None:
+        return ""
+    return f"waits for {robot.waits_for or 'something that is in its way'} at {_in_words(robot.waits_at)}"
+
+
+def _in_words(place: Place) -> str:
+    return f"x={place.x}, y={place.y}"
+
+
+def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
+    """Each robot that is held up counts against the one at the head of its line, if that can't move, and
+    otherwise against the nearest that can't. A drained robot is no exception, since it still takes room.
     """
     stopped = {
         robot: robot.place
@@ -286,15 +326,29 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
         for square in product((x - 1, x, x + 1), (y - 1, y, y + 1)):
             squares.setdefault(square, []).append((number, place))
     held_up: dict[Robot, list[str]] = {}
+    by_name = {robot.name: robot for robot in robots}
     for robot in robots:
-        if robot.held_up and (at := robot.place) and robot not in stopped:
+        if not robot.held_up or robot in stopped:
+            continue
+        if (head := _head_of_its_line(robot, by_name, stopped)) is not None:
+            held_up.setdefault(head, []).append(robot.name)
+        elif at := robot.place:
             nearby = squares.get((at.x // _BLOCKING_CELLS, at.y // _BLOCKING_CELLS), [])
             apart = [(hypot(place.x - at.x, place.y - at.y), number) for number, place in nearby]
             if apart and (nearest := min(apart))[0] <= _BLOCKING_CELLS:
                 held_up.setdefault(candidates[nearest[1]], []).append(robot.name)
     for robot, names in held_up.items():
-        where = f"{'near' if robot.silent else 'at'} x={stopped[robot].x}, y={stopped[robot].y}"
+        where = f"{'near' if robot.silent else 'at'} {_in_words(stopped[robot])}"
         yield Problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {_some_of(names)}, {where}")
+
+
+def _head_of_its_line(robot: Robot, by_name: Mapping[str, Robot], stopped: Container[Robot]) -> Robot | None:
+    passed = {robot.name}
+    while robot.waits_for and robot.waits_for not in passed:
+        passed.add(robot.waits_for)
+        if (robot := by_name[robot.waits_for]) in stopped:
+            return robot
+    return None
 
 
 def _of_awaited_robots(stations: Sequence[Station]) -> Iterator[Problem]:

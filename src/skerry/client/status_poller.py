@@ -12,14 +12,15 @@ from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotList, Station
+from skerry.api_schema import Chute, Dispatch, EjectList, FleetOrders, FloorPlan, Place, RobotList, Station
 from skerry.client.alarms import Alarm
 from skerry.client.causes import alarms_of
 from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
 from skerry.client.transport import Transport
+from skerry.client.waits import with_blockers
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.telemetry import (
     EJECT_STATUS_EVERY_S,
@@ -49,6 +50,7 @@ class HubStatus(Struct, frozen=True):
     counted_s: dict[str, float] = {}
     """The counts of deliveries cover only these stations, and each for the seconds since it started."""
     alarms: list[Alarm] = []  # the same problems, grouped by fault
+    orders: FleetOrders = field(default_factory=FleetOrders)
 
 
 class _Answers(NamedTuple):
@@ -89,6 +91,7 @@ class StatusPoller:
         self._retired: set[str] = set()
         self._drained: set[str] = set()  # robots and chutes
         self._pending: set[str] = set()
+        self._orders = FleetOrders()
         self._ejects: dict[str, _EjectWatch] = {}
         self._chutes: dict[str, list[tuple[float, Chute]]] = {}  # when each told a station, and what
         self._by_chute: Counter[str] = Counter()
@@ -130,6 +133,7 @@ class StatusPoller:
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
             self._learn_drains(in_service)
             self._learn_chutes(in_service)
+            self._orders = max((one.robots for one in in_service), key=_newness).orders
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
             self._learn_robots(answer)
@@ -154,16 +158,18 @@ class StatusPoller:
         robots, ejects, unasked = [], [], []
         if self.floor is not None:
             checked_at = max((at for name, at in self.answered_at.items() if _has_radio(name)), default=-inf)
-            robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
+            sent = {one.robot: one for one in self._orders.sent}
+            robots = with_blockers([self._robot(one, sent.get(one), now, checked_at) for one in self.floor.robots])
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
             unasked = sorted(
                 {*self.floor.inducts, *self.floor.mirrors} - self._stations.keys() - self._retired
             )
-        problems = problems_of(stations, robots, ejects, unasked)
+        problems = problems_of(stations, robots, ejects, unasked, self._orders)
         by_destination = dict(sorted(self._by_destination.items()))
         stopped = self._stopped_by_zone()
         alarms = alarms_of(problems, stations, robots, ejects, self.floor.zones if self.floor else {})
-        return HubStatus(stations, robots, ejects, problems, by_destination, stopped, self._counted_s, alarms)
+        rest = by_destination, stopped, self._counted_s, alarms, self._orders
+        return HubStatus(stations, robots, ejects, problems, *rest)
 
     def _stopped_by_zone(self) -> dict[str, list[str]] | None:
         """None for a site without zones."""
@@ -216,8 +222,8 @@ class StatusPoller:
         for seen in answer.robots.robots:
             cell = self._number_of(seen.place) if seen.place else 0
             state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
-            report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
-            report = report._replace(highest_level=seen.highest_level)
+            rest = seen.highest_level, seen.orders, self._number_of(seen.waits_at) if seen.waits_at else None
+            report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state, False, *rest)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
 
@@ -255,12 +261,13 @@ class StatusPoller:
             for chute in one.chutes:
                 self._chutes.setdefault(chute.name, []).append((answer.ejects_at - chute.age_s, chute))
 
-    def _robot(self, name: str, now: float, checked_at: float) -> Robot:
+    def _robot(self, name: str, sent: Dispatch | None, now: float, checked_at: float) -> Robot:
         sighting, drained = self._sightings.get(name), name in self._drained
         quiet_since = self._expected_since[name] if sighting is None else sighting.made_by
         silent = checked_at - quiet_since > self._robots_silent_after_s
+        digest, sent_to = (sent.digest, sent.place) if sent else (self._orders.digest, None)
         if sighting is None:
-            return Robot(name=name, silent=silent, drained=drained)
+            return Robot(name=name, silent=silent, drained=drained, sent_to=sent_to, lacks_orders=bool(digest))
         report = sighting.report
         return Robot(
             name=name,
@@ -274,6 +281,9 @@ class StatusPoller:
             held_up=report.held_up,
             fault=report.fault,
             highest_level=report.highest_level,
+            sent_to=sent_to,
+            lacks_orders=report.orders != digest,
+            waits_at=None if silent or report.waits_at is None else self._places[report.waits_at],
         )
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:
@@ -295,6 +305,10 @@ class StatusPoller:
             fault=max((chute.fault for chute in told), default=""),
             delivered=self._by_chute[name],
         )
+
+
+def _newness(answer: RobotList) -> tuple[int, int]:
+    return answer.orders.version, sum(answer.drain_versions.values())
 
 
 def _has_radio(station: str) -> bool:

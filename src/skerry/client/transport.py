@@ -4,8 +4,8 @@ Every request names its station, and has the last stamp that this station gave (
 So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
 
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
-is reported as final meanwhile, and neither is a mirror's "no such task". A drain, an evacuation or a
-retirement may be taken to another station, but only once the unanswered copy has expired. Only reads go to
+is reported as final meanwhile, and neither is a mirror's "no such task". A drain, a pause, an evacuation or
+a retirement may be taken to another station, but only once the unanswered copy has expired. Only reads go to
 several stations at once (`race.py`).
 
 A task is changed at its station. Once that is retired, it is changed at the *heir*, which leads its ledger.
@@ -263,7 +263,7 @@ class Transport(Connections):
         if (
             method != "GET"
             and self._note_doubt(induct, _subject(path, body), sent)
-            and path.startswith("/v1/nodes/")
+            and path.startswith(("/v1/nodes/", "/v1/fleet/", "/v1/places/"))
         ):
             self._ever_in_doubt.add(_subject(path))
             time.sleep(max(sent.expired_at - time.monotonic(), 0.0))

@@ -8,7 +8,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
-from skerry.client import Place, StandStop
+from skerry.client import FleetOrders, Place, StandStop
 from skerry.floors.floor import Cell
 
 UNKNOWN = -1
@@ -97,6 +97,9 @@ class Frame(Struct, frozen=True, kw_only=True):
     chutes: dict[str, ChuteView] = {}  # those that are full, drained, pending or closed
     eject_ages_s: list[int] = []
     alerts: list[Alert]
+    orders: FleetOrders | None = None  # only a site has them
+    notes: dict[str, list[str]] = {}  # by robot: what it waits for, and where it has been sent
+    waits: list[tuple[str, Cell]] = []  # each robot that is held up, with the cell that is taken
     news_age_s: float | None = None  # since any station of a site last answered
 
     unread: list[str] = []

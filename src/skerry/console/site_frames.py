@@ -6,7 +6,8 @@ from math import inf
 
 import numpy as np
 
-from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Station
+from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Robot, Station
+from skerry.client.site_problems import wait_in_words
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import Trends, trends
@@ -81,6 +82,9 @@ def frame_of(
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
         alerts=[_alert_of(alarm, labelled) for alarm in status.alarms[:LISTED]],
+        orders=status.orders,
+        notes={robot.name: list(map(labelled, notes)) for robot in robots if (notes := _notes_on(robot))},
+        waits=[(robot.name, cell_of(robot.waits_at)) for robot in robots if robot.waits_at],
         news_age_s=age_s,
         unread=unread,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
@@ -102,6 +106,11 @@ def steps_of(entry: TaskEntry, labels: NodeLabels) -> Iterator[Step]:
         yield Step(ended, f"delivered at {labels.label(task.eject)}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
+
+
+def _notes_on(robot: Robot) -> list[str]:
+    sent, unheard = robot.sent_to and f"sent to {robot.sent_to}", "has not heard the last order"
+    return list(filter(None, [wait_in_words(robot), sent, unheard * robot.lacks_orders]))
 
 
 def _alert_of(alarm: Alarm, labelled: Callable[[str], str]) -> Alert:

@@ -24,6 +24,7 @@ from msgspec import Meta, Struct
 from skerry.api_schema import Done
 from skerry.archive import archive_of
 from skerry.client import Client, Refused, Task, Unknown
+from skerry.client.orders import pause_path
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
@@ -31,7 +32,7 @@ from skerry.http_server import note_token, problem, read_body
 from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
 from skerry.model.node_labels import looks_like_a_name
-from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.node_names import Kind, id_of, kind_of, name_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
 _TRUST_S = 60.0  # while no station answers, a token that was let in is asked about only this often
@@ -41,6 +42,16 @@ _TOKENS_KEPT = 256
 class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=True):
     node: str
     on: bool
+
+
+class _Pause(Struct, tag="pause", tag_field="command", forbid_unknown_fields=True):
+    place: str | None
+    on: bool
+
+
+class _Send(Struct, tag="send", tag_field="command", forbid_unknown_fields=True):
+    robot: str
+    place: str
 
 
 class _NameHead(Struct, tag="name_head", tag_field="command", forbid_unknown_fields=True):
@@ -67,7 +78,7 @@ class _Prioritise(_Cancel, tag="prioritise"):
     priority: int
 
 
-_Command = _Drain | _NameHead | _Cancel | _Redirect | _Prioritise
+_Command = _Drain | _Pause | _Send | _NameHead | _Cancel | _Redirect | _Prioritise
 
 
 def site_application(
@@ -134,7 +145,7 @@ class _Visitors:
             detail = f"this may be a late copy: repeat it with this answer's {STAMP_HEADER} header"
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
-        if isinstance(command, _Drain | _NameHead):
+        if not isinstance(command, _AboutATask):
             return as_json({"detail": f"{self._view.labels.in_text(reply.as_type(Done).detail)}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
@@ -148,6 +159,11 @@ class _Visitors:
         if isinstance(command, _Drain):
             station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
+        if isinstance(command, _Pause):
+            return self._view.fittest, "PUT" if command.on else "DELETE", pause_path(command.place), None
+        if isinstance(command, _Send):
+            robot = name_of(id_of(command.robot))
+            return self._view.fittest, "PUT", f"/v1/nodes/{robot}/place", {"place": command.place}
         if isinstance(command, _NameHead):
             return command.induct, "POST", "/v1/station/head", {"stop": command.stop, "head": command.head}
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)

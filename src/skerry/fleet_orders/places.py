@@ -37,6 +37,17 @@ def spots_in(area: Area, ground: Floor, equipment: Equipment) -> list[Cell]:
     return [cell for cell in cells if ground.station_at(cell) is None and cell not in ground.chargers]
 
 
+def place_at(cell: Cell, places: Mapping[str, Area], ground: Floor) -> str | None:
+    """The smallest that has this cell."""
+    x, y = ground.xy(cell)
+    sizes = {
+        name: abs((x2 - x1) * (y2 - y1))
+        for name, (x1, y1, x2, y2) in places.items()
+        if min(x1, x2) <= x <= max(x1, x2) and min(y1, y2) <= y <= max(y1, y2)
+    }
+    return min(sizes, key=sizes.__getitem__, default=None)
+
+
 def check_places(places: Mapping[str, Area], ground: Floor) -> None:
     if len(places) > MOST_PLACES:
         raise BadInput(f"expected at most {MOST_PLACES} places")

@@ -1,6 +1,6 @@
 """A robot's side of the orders. It keeps those that it follows on its disk, so a restart ends none."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from math import inf
 
@@ -9,6 +9,7 @@ from msgspec import DecodeError, msgpack
 from skerry.fleet_orders.places import cells_in
 from skerry.fleet_orders.relay import OrderRelay
 from skerry.fleet_orders.subjects import FLEET, digest_of, is_about_a_place, is_in_force, subject_of
+from skerry.floors.floor import Cell
 from skerry.model.ledger_rows import ServiceState
 from skerry.model.ports import Disk, DiskError, NodeContext
 
@@ -34,16 +35,25 @@ class RobotOrders:
     def own_state(self) -> ServiceState | None:
         return self.relay.states.get(self._context.me)
 
+    def learn(self, states: Iterable[ServiceState], now: float) -> None:
+        for state in states:
+            self.relay.learn(state, now)
+
+    def to_avoid(self, crowded: Collection[Cell]) -> Collection[Cell]:
+        """The cells that routes are to go round."""
+        paused = self._context.orders.paused_cells
+        return {*paused, *crowded} if paused and crowded else paused or crowded
+
     def step(self, now: float) -> bool:
-        """Call it when `relay.due` has come. True if anything that concerns this robot may have changed."""
-        relay, me = self.relay, self._context.me
-        for state in self._stored if self._is_new else ():
-            relay.learn(state, now)
+        """Call it when `relay.due` has come. True if the orders that this robot follows have changed."""
+        relay, me, digest = self.relay, self._context.me, self._context.orders.digest
+        self.learn(self._stored if self._is_new else (), now)
         has_news, relay.has_news, self._is_new = relay.has_news, False, False
         relay.step(now)
         kept = [state for state in relay.states.values() if is_about_a_place(state) or state.node == me]
         if has_news:
             self._follow([state for state in kept if is_in_force(state)])
+        is_changed = has_news and (kept != self._stored or self._context.orders.digest != digest)
         if kept != self._stored:
             try:
                 self._disk.commit({_KEY: msgpack.encode(kept)})
@@ -51,7 +61,7 @@ class RobotOrders:
             except DiskError:
                 self._context.recorder.count("disk_error")
                 relay.due = min(relay.due, now + _RETRY_S)
-        return has_news
+        return is_changed
 
     def _follow(self, in_force: list[ServiceState]) -> None:
         orders, floor = self._context.orders, self._context.floor

@@ -18,6 +18,9 @@ PAGE_MAX = 500
 DRAINED = "this station is drained"
 """How `Health.detail` begins if a drain is all that keeps a station from being ready."""
 
+BERTHS_BLOCKED = "its berths are blocked"
+"""How `Health.fault` begins if robots can't get into any berth."""
+
 
 class Query(Struct, frozen=True, kw_only=True):
     """Tasks in the order of their barcodes and attempts. A filter that is None lets everything pass."""

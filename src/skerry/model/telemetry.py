@@ -41,8 +41,9 @@ TICKS = 1 << 16
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
 _UNPLACED, _REAL, _NO_FAULT = 0x80, 0x40, 0x3F  # in the fault's byte
-_USUAL_TAIL = bytes([_NO_FAULT, 1])
-"""The fault's byte and the highest level follow. A report that would end in these values leaves them out."""
+_TAIL = struct.Struct(">BBHi")  # the fault's byte, the highest level, the orders, and the cell that is taken
+_USUAL_TAIL = _TAIL.pack(_NO_FAULT, 1, 0, -1)
+"""A report that would end in these values leaves them out."""
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -60,6 +61,7 @@ class Activity(StrEnum):
     ESTOPPED = "estopped"
     FLAT = "flat"
     BLOCKED = "blocked"  # a report gives this by its fault
+    PAUSED = "paused"  # by an operator; a report gives this by its fault too
 
 
 _ACTIVITIES = tuple(Activity)[:8]  # all the values of three bits
@@ -79,19 +81,29 @@ class RobotReport(NamedTuple):
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
     site_is_real: bool = False  # its vehicle is real, or it knows of another that is
     highest_level: int = 1  # the protocol level up to which its release reads
+    orders: int = 0  # the digest of those that it follows (`skerry.fleet_orders`)
+    waits_at: Cell | None = None  # the cell that is taken, while it is held up
 
     @property
     def shown_activity(self) -> Activity:
         """A vehicle that has long been blocked counts as halted, but nobody has to release it."""
+        if self.fault is VehicleFault.ORDERED_TO_PAUSE and self.activity is not Activity.FLAT:
+            return Activity.PAUSED
         is_blocked = self.fault in (VehicleFault.BLOCKED, VehicleFault.NO_HEADWAY)
         return Activity.BLOCKED if is_blocked and self.activity is not Activity.FLAT else self.activity
+
+    @property
+    def shown_fault(self) -> VehicleFault | None:
+        return None if self.fault is VehicleFault.ORDERED_TO_PAUSE else self.fault
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
         fault = _FAULTS.index(self.fault) | _UNPLACED * (not self.placed) if self.fault else _NO_FAULT
-        tail = bytes([fault | _REAL * self.site_is_real, self.highest_level])
+        waits_at = -1 if self.waits_at is None else self.waits_at
+        tail = _TAIL.pack(fault | _REAL * self.site_is_real, self.highest_level, self.orders, waits_at)
+        tail = b"" if tail == _USUAL_TAIL else tail
         while tail and tail[-1] == _USUAL_TAIL[len(tail) - 1]:
             tail = tail[:-1]
         return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + tail
@@ -101,7 +113,8 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     """None if these bytes are no robot's report."""
     if not 0 <= len(packed) - _LAYOUT.size <= len(_USUAL_TAIL):
         return None
-    more, highest_level = packed[_LAYOUT.size :] + _USUAL_TAIL[len(packed) - _LAYOUT.size :]
+    tail = packed[_LAYOUT.size :] + _USUAL_TAIL[len(packed) - _LAYOUT.size :]
+    more, highest_level, orders, waits_at = _TAIL.unpack(tail)
     if len(_FAULTS) <= more & _NO_FAULT < _NO_FAULT:
         return None
     robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
@@ -111,8 +124,9 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
     fault = None if more & _NO_FAULT == _NO_FAULT else _FAULTS[more & _NO_FAULT]
+    taken = None if waits_at < 0 else waits_at
     rest = bool(held_up), fault, not (fault and more & _UNPLACED), bool(more & _REAL), highest_level
-    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, *rest)
+    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, *rest, orders, taken)
 
 
 class Sighting(NamedTuple):

@@ -28,6 +28,7 @@ class VehicleFault(StrEnum):
     DECK_FILE = "deck_file"
     STAND_IN = "stand_in"
     BLOCKED = "blocked"
+    ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
 
     @property
     def in_words(self) -> str:
@@ -58,4 +59,5 @@ _WORDS = {
     VehicleFault.DECK_FILE: "can't write its deck file: free or replace its disk",
     VehicleFault.STAND_IN: "is a stand-in on a site with real hardware: give it a real `[vehicle]`",
     VehicleFault.BLOCKED: "has a vehicle that is blocked by something in its protective field: clear its way",
+    VehicleFault.ORDERED_TO_PAUSE: "is paused by an operator",
 }

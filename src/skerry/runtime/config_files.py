@@ -20,6 +20,7 @@ from skerry.model.equipment import Equipment, LoadPositions
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import id_of, prefix_of
 from skerry.model.text_file import read_toml
+from skerry.model.standing_orders import Area
 from skerry.site_plan import RadioSettings, SignedPlan
 
 _T = TypeVar("_T")
@@ -71,6 +72,7 @@ class SiteFile(Table, frozen=True, kw_only=True):
     equipment: Equipment = Equipment()
     strategy: str | None = None
     switched_off: tuple[str, ...] = ()  # see `Settings`
+    places: Mapping[str, Area] = field(default_factory=dict)
     # The fields of RobotConfig, InductConfig and EjectConfig, which check them.
     robot: Mapping[str, Any] = field(default_factory=dict)
     induct: Mapping[str, Any] = field(default_factory=dict)

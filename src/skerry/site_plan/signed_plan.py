@@ -30,6 +30,7 @@ from skerry.model.errors import BadInput
 from skerry.model.formats import FORMAT, check_level
 from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
+from skerry.model.standing_orders import Area
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
@@ -96,6 +97,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     eject: Mapping[str, Any] = {}
     # A person's word that these robots are switched off, and that their vehicles can't move (docs/grants.md).
     switched_off: tuple[str, ...] | UnsetType = UNSET
+    places: Mapping[str, Area] | UnsetType = UNSET  # that can be paused, or to which robots can be sent
 
     @property
     def has_scanners(self) -> bool:

@@ -14,7 +14,7 @@ from random import Random
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from skerry.eject import EjectConfig
@@ -24,6 +24,7 @@ from skerry.ledger.placement import Hosts, planned_mirrors
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of, name_of
 from skerry.model.ports import Disk, Recorder, WallClock
+from skerry.model.standing_orders import Area
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Computer, UnpackedPlan, config_of
 from skerry.site_plan import Draft, LabelledDisk, Member, RadioSettings, Settings, SignedPlan, SitePlan
@@ -44,6 +45,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
     eject: Mapping[str, Any] = {}
+    places: Mapping[str, Area] = {}
 
 
 class ScenarioSite:
@@ -166,4 +168,5 @@ def _settings(fleet_setup: FleetSetup, strategy: Strategy, overrides: NodeSettin
         robot=overrides.robot,
         induct={"queue": stations.queue, "retention_s": stations.retention_s, **overrides.induct},
         eject={"retention_s": receipts_kept_s, **overrides.eject},
+        places=overrides.places or UNSET,
     )

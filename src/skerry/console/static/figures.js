@@ -33,10 +33,12 @@ function showRobots(frame, plan) {
   const up = plan.robots.map((name, robot) => robot).filter((robot) => !frame.down[plan.robots[robot]]);
   const seen = up.filter((robot) => frame.cells[robot] >= 0);
   const charges = seen.map((robot) => frame.charges[robot]).filter((charge) => charge >= 0);
-  const drained = seen.filter((robot) => frame.out_of_service.includes(plan.robots[robot])).length;
+  const outOfService = new Set(frame.out_of_service);
+  const drained = seen.filter((robot) => outOfService.has(plan.robots[robot])).length;
   const others = {
     drained,
     loaded: seen.filter((robot) => frame.loaded[robot]).length,
+    paused: seen.filter((robot) => frame.activities[robot] === "paused").length,
     charging: seen.filter((robot) => frame.activities[robot] === "charging").length,
     [plan.mode === "site" ? "not heard or flat" : "down"]: plan.robots.length - up.length,
     "not heard yet": up.length - seen.length,

@@ -97,6 +97,7 @@ export class Floor {
     const part = ms ? Math.max(0, Math.min(1, (now - began) / ms)) : 1;
     for (let i = 0; i < this.at.length; i++) this.at[i] = this.from[i] + part * (this.to[i] - this.from[i]);
     this.pen.drawImage(this.#ground, 0, 0, this.canvas.clientWidth, this.canvas.clientHeight);
+    this.#drawPlaces();
     this.#drawInducts();
     this.#drawRobots();
     this.#drawMarks();
@@ -192,6 +193,7 @@ export class Floor {
     const charge = frame.charges[robot];
     if (frame.down[name] || this.outOfService.has(name)) return NO_ISLAND;
     if (this.colourByCharge && charge >= 0) return chargeColour(charge);
+    if (frame.activities[robot] === "paused") return QUEUE;
     if (frame.activities[robot] === "charging") return CHARGING;
     if (charge >= 0 && charge < LOW_PERCENT) return BAD;
     if (this.plan.mode === "site") return frame.ages_s[robot] > OLD_NEWS_S ? OLD_NEWS : ISLANDS[0];
@@ -216,6 +218,25 @@ export class Floor {
       pen.fillStyle = pen.strokeStyle = key.slice(0, -1);
       key.endsWith("1") ? pen.fill(path) : pen.stroke(path);
     }
+  }
+
+  /** The plan's places, of which the paused ones are filled, and a line from each robot that is held up to the cell that is taken. */
+  #drawPlaces() {
+    const { pen, frame } = this;
+    Object.assign(pen, { lineWidth: 1, font: "11px system-ui, sans-serif", textAlign: "left", textBaseline: "top" });
+    for (const [name, [x1, y1, x2, y2]] of Object.entries(frame.orders?.places ?? {})) {
+      const [[ax, ay], [bx, by]] = [{ x: x1, y: y1 }, { x: x2, y: y2 }].map((corner) => this.#screen(this.#point(corner)));
+      const box = [Math.min(ax, bx) - this.scale / 2, Math.min(ay, by) - this.scale / 2, Math.abs(bx - ax) + this.scale, Math.abs(by - ay) + this.scale];
+      const isPaused = frame.orders.paused.includes(name);
+      pen.fillStyle = pen.strokeStyle = isPaused ? QUEUE : NO_ISLAND;
+      pen.strokeRect(...box);
+      pen.fillText(name, box[0] + 3, box[1] + 3);
+      pen.fillStyle = `${QUEUE}30`;
+      if (isPaused) pen.fillRect(...box);
+    }
+    pen.strokeStyle = BAD;
+    pen.lineWidth = 2;
+    pen.stroke(new Path2D(frame.waits.map(([name, cell]) => `M${this.#find(name)}L${this.#screen(this.#xy(cell))}`).join("")));
   }
 
   #drawInducts() {

@@ -1,6 +1,7 @@
 // The induct stations and mirrors by name, the list of what is wrong, and the card of the node that was chosen.
 
 import { $, count, duration, element, lengthOf, list, operate } from "./page.js";
+import { Orders } from "./orders.js";
 import { StandForm } from "./stand.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
@@ -19,6 +20,7 @@ export class Nodes {
     const names = [...plan.robots, ...this.inducts.keys(), ...this.ejects.keys(), ...plan.mirrors];
     this.names = new Map(names.flatMap((name) => [[name, name], [this.label(name).toLowerCase(), name]]));
     this.stand = new StandForm();
+    this.orders = new Orders(floor);
     // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
     const many = this.inducts.size > NAMED_IN_FULL && ![...this.inducts.keys()].some((name) => name in plan.labels);
     this.chips = [...this.inducts.keys(), ...plan.mirrors].map((name) => {
@@ -52,7 +54,7 @@ export class Nodes {
   }
 
   choose(name) {
-    this.floor.chosen = name;
+    this.floor.chosen = this.names.has(name) ? name : null; // an alarm may be about the whole fleet
     $("crash").textContent = `Crash ${this.robots.has(name) ? name : "a robot"}`;
     this.#showCard();
   }
@@ -67,6 +69,8 @@ export class Nodes {
       chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
     });
     this.#showAlerts(present.alerts);
+    this.#showWaits(present);
+    this.orders.show(present.orders);
     const chutes = Object.entries(present.chutes);
     $("chutes-section").hidden = !chutes.length;
     list($("chutes"), chutes, ([name, { state }]) => {
@@ -102,7 +106,7 @@ export class Nodes {
     const robot = this.robots.get(name);
     const [activity, charge, cell] = [frame.activities[robot], frame.charges[robot], frame.cells[robot]];
     const doing = [...trouble, ACTIVITIES[activity] ?? activity, cell >= 0 && (frame.loaded[robot] ? "loaded" : "empty")];
-    const facts = [doing.filter(Boolean).join(", ").replace("lately, ", "lately; it was "), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
+    const facts = [doing.filter(Boolean).join(", ").replace("lately, ", "lately; it was "), ...(frame.notes[name] ?? []), charge >= 0 && `${charge}% charge`, heard(frame.ages_s[robot]), place(cell)];
     return facts.filter(Boolean);
   }
 
@@ -138,6 +142,15 @@ export class Nodes {
     });
   }
 
+  #showWaits({ waits, notes }) {
+    $("waits-section").hidden = !waits.length;
+    $("waits-count").textContent = count(waits.length);
+    list($("robot-waits"), waits.slice(0, this.plan.listed).map(([name]) => [name, notes[name][0]]), ([name, text]) => {
+      const spans = [element("span", {}, this.label(name)), " ", element("span", { className: "faint" }, text)];
+      return element("li", {}, element("button", { onclick: () => this.choose(name) }, ...spans));
+    });
+  }
+
   #isDrained(name, frame = this.present) {
     return this.ejects.has(name) ? !!frame.chutes[name]?.drained : frame.out_of_service.includes(name);
   }
@@ -148,7 +161,9 @@ export class Nodes {
     if (!name || !this.frame) return;
     $("node-name").textContent = this.both(name);
     $("drain").hidden = this.plan.mode !== "site" || this.mirrors.has(name);
-    $("drain").textContent = this.#isDrained(name) ? "Put back in service" : "Drain";
+    const isSent = this.present.orders?.sent.some(({ robot }) => robot === name);
+    $("drain").textContent = isSent ? "Release" : this.#isDrained(name) ? "Put back in service" : "Drain";
+    $("dispatch").hidden = !this.robots.has(name) || !$("send-to").length;
     this.stand.show(name, this.present.stations[this.inducts.get(name)]?.stand_stop);
     list($("node-facts"), this.facts(name), (fact) => element("li", {}, fact));
   }

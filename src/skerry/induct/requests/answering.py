@@ -8,6 +8,7 @@ Every answer about tasks leaves through `_answer`, which waits for its evidence 
 
 from collections.abc import Callable, Iterator, Mapping
 
+from skerry.fleet_orders.station import StationOrders
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.membership.plan_confirmation import PlanConfirmation
@@ -81,6 +82,7 @@ class Answering:
             lambda: wire.now,
             lambda: self.witness.testimony,
         )
+        self.orders = StationOrders(context, registry.about)
         self.denials = Denials(wire, self._own, self.stamps, pending)
         self.relayed_pings = RelayedPings(context.me, wire, census)
         self.client_vouches: Callable[[], bool] = lambda: True

@@ -1,10 +1,12 @@
-"""An operator's requests: health, drains, evacuations, retirements, a stand's head, a loss and a plan."""
+"""An operator's requests: health, drains, pauses, evacuations, retirements, a stand's head, losses, plans."""
 
 from collections.abc import Callable
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
+from skerry.fleet_orders.subjects import subject_of
 from skerry.induct.loading.belt_list import unaccounted_for
 from skerry.induct.membership.station_evacuation import Evacuation, is_alive
 from skerry.induct.membership.station_retirement import Retirement
@@ -14,12 +16,14 @@ from skerry.induct.roles.quorum_read import ReadEvidence
 from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import LedgerHeader
+from skerry.model.cell import Cell
+from skerry.model.ledger_rows import NO_SPOT, LedgerHeader
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import ChuteStatus, EvacuationReport, Health, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
 
 _CHUTE_ANSWERS_S = 1.0
+_PLACES_NAMED = 20
 _PENDING = TaskResponse(StatusCode.PENDING, detail="it is saved, and the eject station has yet to store it")
 _NOT_ONLY_MOVED = TaskResponse(
     StatusCode.CONFLICT, detail="more than a move shows that tasks may be missing: accept the loss instead"
@@ -176,11 +180,11 @@ class OperatorRequests(Answering):
         self._ask_intake(now, reply, change(), None)
 
     def drain_robot(
-        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None, spot: Cell = NO_SPOT
     ) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
         if robot in self._context.robots:
-            self._drain_node(robot, on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]))
+            self._drain_node(robot, on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]), spot)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
@@ -200,11 +204,33 @@ class OperatorRequests(Answering):
             detail = f"the site's plan has no eject station {name_of(eject)}"
             reply(TaskResponse(StatusCode.INVALID, detail=detail))
 
+    def pause(self, place: str, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """Of one of the plan's places, or with "" of the whole fleet. Asked of any station."""
+        if place and place not in self._context.orders.places:
+            reply(self._no_such_place(place))
+        else:
+            self._drain_node(subject_of(place), on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]))
+
+    def send(self, robot: NodeId, place: str, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """Drains a robot, and gives it a spot in that place. 409 if none is left."""
+        if place not in self._context.orders.places:
+            reply(self._no_such_place(place))
+        elif (spot := self.orders.free_spot(place, robot)) is None:
+            detail = f"{place} has no room left for {name_of(robot)}"
+            hint = ": a solid robot needs a parking cell there" * self._context.equipment.is_solid
+            reply(TaskResponse(StatusCode.CONFLICT, detail=detail + hint))
+        else:
+            self.drain_robot(robot, True, now, reply, stamp, spot)
+
+    def _no_such_place(self, place: str) -> TaskResponse:
+        known = ", ".join(islice(self._context.orders.places, _PLACES_NAMED)) or "none in [places]"
+        return TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no place {place}: it has {known}")
+
     def chute(self, eject: NodeId, now: float) -> ChuteStatus:
         return self._chutes.status(eject, now)
 
     def _drain_node(
-        self, node: NodeId, on: bool, now: float, reply: Reply, stamp: str | None, once_saved: Answers
+        self, node: NodeId, on: bool, now: float, reply: Reply, stamp: str | None, once_saved: Answers, spot: Cell = NO_SPOT
     ) -> None:
         def change() -> Answers:
             known = self._registry.about(node)
@@ -214,7 +240,7 @@ class OperatorRequests(Answering):
             if stamp is not None and self._registry.about(node) != known:
                 yield STALE  # another station has taken a request that this one's client may have made since
             else:
-                yield from self._drains.write(node, on, now + ACTS_WITHIN_S)
+                yield from self._drains.write(node, on, now + ACTS_WITHIN_S, spot)
                 yield from once_saved
 
         def tell(answer: TaskResponse) -> None:

@@ -31,7 +31,8 @@ from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
-from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.cell import Cell
+from skerry.model.ledger_rows import NO_SPOT, ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.model.roll_call import RollCall
 from skerry.net.dock import REPEAT_S, Ready
@@ -96,15 +97,15 @@ class RobotDrains:
         """As far as this station knows."""
         return self._registry.about(robot).service is not ServiceMode.IN_SERVICE
 
-    def write(self, robot: NodeId, drained: bool, until: float) -> Iterator[None]:
+    def write(self, robot: NodeId, drained: bool, until: float, spot: Cell = NO_SPOT) -> Iterator[None]:
         """The state has to be settled first. If another write gets in between the posts, this never ends."""
         service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
-        posted = self._registry.about(robot).followed_by(service, self._me)
+        posted = self._registry.about(robot).followed_by(service, self._me, spot)
         yield from self._offer(posted, until)
         yield from self.settle(robot)
         while self._registry.about(robot) != posted:
             yield
-        self._registry.post(robot, service)
+        self._registry.post(robot, service, spot)
         yield from self.settle(robot)
 
     def _offer(self, state: ServiceState, until: float) -> Iterator[None]:

@@ -7,6 +7,7 @@ The ring closes over stations that are retired or don't echo, so no run of them 
 station that starts may have no living neighbour, every other station tells it all that it knows.
 
 This only spreads the news. A robot's drain is saved by `robot_drains`, and a station's own in its ledger.
+A pause is the service state of a place (`skerry.fleet_orders`), and is saved and spread like a robot's.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -17,7 +18,8 @@ from math import inf
 from msgspec import DecodeError, msgpack
 
 from skerry.ledger.placement import Placement
-from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.cell import Cell
+from skerry.model.ledger_rows import FIRST_PLACE, NO_SPOT, ServiceMode, ServiceState, Subject
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Disk, DiskError, NodeContext
 from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, ServiceStates, Wire
@@ -50,6 +52,8 @@ class ServiceRegistry:
         self.written_off: set[NodeId] = set()  # some of the retired
         self.chutes: set[NodeId] = set()  # the eject stations that have a state
         self.revision = 0
+        self.changed: dict[Subject, None] = {}
+        """The robots and places with new states. Whoever follows them empties this."""
         self.on_plan(placement, context.me)
         for key, value in stored.items():
             if key.startswith(_PREFIX):
@@ -72,6 +76,9 @@ class ServiceRegistry:
         """Whether each neighbour in service has shown, since it last started, that it has all retirements."""
         return {n: self.retired.isdisjoint(owed) for n, owed in self._owed.items()}
 
+    def states(self) -> Iterable[ServiceState]:
+        return self._service_states.values()
+
     def is_in_step(self, station: NodeId) -> bool:
         """Whether it has echoed, since it last started, all that this station has to tell it."""
         return not self._owed.get(station)
@@ -79,9 +86,9 @@ class ServiceRegistry:
     def about(self, node: NodeId) -> ServiceState:
         return self._service_states.get(node) or ServiceState(node)
 
-    def post(self, node: NodeId, service: ServiceMode) -> None:
+    def post(self, node: NodeId, service: ServiceMode, spot: Cell = NO_SPOT) -> None:
         """Always a new version: the node may have been drained by other means since the last."""
-        self.learn(self.about(node).followed_by(service, self._me))
+        self.learn(self.about(node).followed_by(service, self._me, spot))
 
     def learn(self, state: ServiceState) -> None:
         node = state.node
@@ -89,7 +96,9 @@ class ServiceRegistry:
             self._service_states[node] = joined
             self._unwritten.add(node)
             self.revision += 1
-            if kind_of(node) is Kind.EJECT:
+            if node >= FIRST_PLACE or kind_of(node) is Kind.ROBOT:
+                self.changed[node] = None
+            elif kind_of(node) is Kind.EJECT:
                 self.chutes.add(node)
             if joined.service >= ServiceMode.RETIRED:
                 self.retired.add(node)

@@ -12,7 +12,7 @@ from skerry.http_server import new_app, problem, refuse_unused_body
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import POSITION_HEADER, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
-from skerry.runtime.api import batch_routes, fleet_routes, outcome_stream, station_routes, task_routes
+from skerry.runtime.api import batch_routes, fleet_routes, order_routes, outcome_stream, station_routes, task_routes
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.errors import documented, problem_schemas
 from skerry.runtime.api.metrics import Metrics
@@ -47,7 +47,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
     app.state.backend, app.state.metrics = backend, metrics
     app.state.batch_turns = asyncio.Semaphore(batch_routes.AT_ONCE)
     app.state.operations_metrics = OperationsMetrics(backend)
-    for routes in (task_routes, batch_routes, outcome_stream, station_routes, fleet_routes):
+    for routes in (task_routes, batch_routes, outcome_stream, station_routes, fleet_routes, order_routes):
         app.include_router(routes.router, prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))
     app.include_router(station_routes.probes)
     app.add_middleware(

@@ -53,8 +53,8 @@ class Backend:
     def place_of(self, cell: Cell) -> Place:
         return Place(*self.context.floor.xy(cell))
 
-    def _known_place(self, cell: Cell | None) -> Place | None:
-        """A row may name a cell that only a later plan's LIF layout has."""
+    def known_place(self, cell: Cell | None) -> Place | None:
+        """A row or a report may name a cell that only a later plan's LIF layout has."""
         return self.place_of(cell) if cell is not None and self.context.floor.has_cell(cell) else None
 
     def task_of(self, status: TaskStatus) -> Task:
@@ -70,7 +70,7 @@ class Backend:
             state=status.state,
             robot=None if status.robot is None else name_of(status.robot),
             overdue=status.overdue,
-            last_seen=self._known_place(status.last_seen),
+            last_seen=self.known_place(status.last_seen),
             reason=status.reason,
             saved_at=time_of(status.saved_at),
             picked_up_at=time_of(status.picked_up_at),

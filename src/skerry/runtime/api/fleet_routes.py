@@ -20,6 +20,7 @@ from skerry.model.node_names import name_of
 from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
 from skerry.runtime.api.backend import Backend, GivenBackend
+from skerry.runtime.api.order_routes import orders_of
 
 router = APIRouter()
 
@@ -83,8 +84,10 @@ async def list_robots(
             stamp=report.stamp,
             incarnation=report.incarnation,
             held_up=report.held_up,
-            fault=report.fault,
+            fault=report.shown_fault,
             highest_level=report.highest_level,
+            orders=report.orders,
+            waits_at=backend.known_place(report.waits_at),
         )
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since
@@ -98,6 +101,7 @@ async def list_robots(
         drained=[] if is_retired else [name_of(robot) for robot in backend.station.drained_robots()],
         added_s={name_of(node): round(s, 2) for node, s in backend.station.telemetry.added_s(now).items()},
         drain_versions={name_of(node): one for node, one in backend.station.drain_versions().items()},
+        orders=orders_of(backend),
     )
 
 

@@ -131,7 +131,7 @@ class OperationsMetrics:
                 silence.add_metric([name_of(robot)], round(now - made_by, 1))
                 if now - made_by <= limit_s:
                     flags = (str(int(flag)) for flag in (report.loaded, report.held_up))
-                    said = [name_of(robot), report.shown_activity, *flags, report.fault or ""]
+                    said = [name_of(robot), report.shown_activity, *flags, report.shown_fault or ""]
                     states.add_metric(said, round(now - made_by, 1))
                 is_fresh = now - made_by <= SILENT_AFTER_S
                 if report.charge is not None and is_fresh and report.activity is not Activity.CHARGING:

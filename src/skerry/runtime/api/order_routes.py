@@ -28,7 +28,7 @@ class NamedPlace(BaseModel):
 
 
 def orders_of(backend: Backend) -> FleetOrders:
-    orders, context = backend.station.orders, backend.context
+    orders, context = backend.station.requests.orders, backend.context
     pauses, places = orders.pauses(), context.orders.places
     sent = [
         Dispatch(
