@@ -71,6 +71,8 @@ class Floor:
         self._station_at = {self.cell_of(station): station for station in self._stations}
         self._steps_to: dict[Cell, Field] = {}  # the columns of the tables, by their goals
         self._legs_to: dict[Cell, Field] = {}
+        self._station_columns = {cell: column for column, cell in enumerate(self._station_at)}
+        self._between_stations: dict[Cell, Field] = {}  # by goal; tours would flood the floor for each leg
         self._reversed: Floor | None = None
         self.keep_fields(max(1, _FIELD_CACHE_BYTES // (2 * free.size)))
 
@@ -208,7 +210,11 @@ class Floor:
 
     def drive_m(self, *, origin: Cell, goal: Cell) -> float:
         """It floods the floor once for each new goal. The two that follow only read a table."""
-        return int(self.steps_to(goal)[origin]) * self.cell_m
+        if origin not in self._station_at or goal not in self._station_at:
+            return int(self.steps_to(goal)[origin]) * self.cell_m
+        if goal not in self._between_stations:
+            self._between_stations[goal] = self.steps_to(goal)[list(self._station_columns)]
+        return int(self._between_stations[goal][self._station_columns[origin]]) * self.cell_m
 
     def to_induct_m(self, origin: Cell, induct: NodeId) -> float:
         return self.cell_m * int(self.to_inducts[origin, induct - Kind.INDUCT])

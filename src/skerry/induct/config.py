@@ -1,8 +1,11 @@
 """An induct station's settings. Every station of a site has the same. A new plan changes them in place."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from skerry.ledger.placement import Hosts
+from skerry.net.dock import LONGEST_DWELL_S
 
 
 class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -35,6 +38,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
     blocked_head_s: float = 15.0
     """The head of a first-in, first-out belt is diverted once it has had nowhere to go for this long."""
+    dwell_s: Annotated[float, Meta(ge=0, le=LONGEST_DWELL_S)] = 10.0
+    """A robot that has a parcel and room for another waits this long for it."""
     slow_m_s: float = 0.5
     """The speed assumed for a carrier when no robot's speed is known."""
 

@@ -1,7 +1,8 @@
 """When each open task is expected to be delivered, and which are *at risk* of missing their cutoffs.
 
 It is worked out only when somebody asks. A parcel on the belt waits for its turn at the pace of the belt's
-last pickups, and then makes its trip. No time is given where the station has nothing to go by:
+last pickups, and then makes its trip. One that shares a robot waits for the stops before its own.
+No time is given where the station has nothing to go by:
 
     on the belt   the parcel is held back, the belt has stalled or has yet to load any, or this is a mirror
     on a robot    the parcel is overdue, has been sent on to another chute, or its chute is full or drained
@@ -9,13 +10,17 @@ last pickups, and then makes its trip. No time is given where the station has no
 
 from functools import cached_property
 from math import ceil
+from operator import attrgetter
 from typing import NamedTuple
 
+from skerry.floors.tours import Tours
+from skerry.induct.bundle_index import BundleIndex
+from skerry.induct.chutes.choice import tour_from
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.slack import USUAL_M_S, trip
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
@@ -37,6 +42,7 @@ class Forecast:
         config: InductConfig,
         owner: NodeId,
         chutes: ChuteStates,
+        bundles: BundleIndex,
         handover: HandoverControl | None,
         now: float,
     ) -> None:
@@ -44,6 +50,7 @@ class Forecast:
         self._config = config
         self._owner = owner
         self._chutes = chutes
+        self._bundles = bundles
         self._handover = handover
         self._now, self._wall = now, context.wall()
 
@@ -76,8 +83,50 @@ class Forecast:
         is_sent_on = row.origin != NOBODY or row.route.is_late
         if row.carrier_status.overdue or is_sent_on or self._chutes.is_blocked(row.eject):
             return None
-        picked_up_at = row.times.picked_up_at
-        return max(picked_up_at + trip_s - handling_s, wall + handling_s) if picked_up_at else None
+        if not (picked_up_at := row.times.picked_up_at):
+            return None
+        if self._bundles.companions(row):
+            return self._expected_on_its_tour(row)
+        return max(picked_up_at + trip_s - handling_s, wall + handling_s)
+
+    def tour(self, row: Row) -> list[Row]:
+        """The parcels of its bundle: the delivered ones, and then the open ones in the order of their stops.
+
+        That order is not stored. It is worked out again, as the belt's station did for these chutes.
+        """
+        context, rows = self._context, {one.task: one for one in (row, *self._bundles.companions(row))}
+        if len(rows) == 1 or not context.floor.has(self._owner):
+            return []
+        choices = [(one, [one.eject]) for one in sorted(rows.values(), key=attrgetter("serial"))]
+        stops = tour_from(self._tours(row), self._owner, choices, self._left_at(row), self._config.urgent_s)
+        planned = [rows[stop.task] for stop in stops]
+        done = [one for one in planned if one.end.kind is OutcomeKind.DELIVERED]
+        to_do = sorted(
+            (one for one in planned if one.open), key=lambda one: self._chutes.is_blocked(one.eject)
+        )
+        return sorted(done, key=lambda one: one.end.at) + to_do
+
+    def _expected_on_its_tour(self, row: Row) -> float:
+        """A stop that is late puts off all that follow it."""
+        tour, tours = self.tour(row), self._tours(row)
+        cell, at = self._context.floor.cell_of(self._owner), self._left_at(row)
+        for one in tour:
+            goal = self._context.floor.cell_of(one.eject)
+            cell, at = goal, at + tours.drive_s(cell, goal) + tours.handling_s
+            at = max(at, self._wall + tours.handling_s) if one.open else min(one.end.at or at, self._wall)
+            if one.task == row.task:
+                break
+        return at
+
+    def _left_at(self, row: Row) -> float:
+        """When its carrier's last loading ended, or will."""
+        loading_ends_at = self._wall + self._context.handling_s
+        rows = (row, *self._bundles.companions(row))
+        return max(one.times.picked_up_at if one.picked or not one.open else loading_ends_at for one in rows)
+
+    def _tours(self, row: Row) -> Tours:
+        context = self._context
+        return Tours(context.floor, context.travel, row.speed_m_s or USUAL_M_S, context.handling_s)
 
     @cached_property
     def _waits_s(self) -> dict[str, float]:

@@ -5,11 +5,13 @@ urgent or too late at that chute (`induct/slack.py`) goes to the one that it rea
 make its cutoff there. No promise depends on the choice, since each candidate is one of the task's chutes.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
 from skerry.floors.layout.capacity import chute_turn_s
+from skerry.floors.tours import Drop, Stop, Tours
 from skerry.induct.slack import USUAL_M_S, trip
+from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
@@ -29,9 +31,9 @@ def choose_chute(
     """
 
     def cycle_s(chute: NodeId) -> float:
-        line_s = _TURNS_AT_CAPACITY * _turn_s(context) * load_of(chute) ** 2
         onward_s = float(context.travel.to_inducts_s(context.floor.cell_of(chute), USUAL_M_S).min())
-        return trip(context, origin, chute, USUAL_M_S).expected_s + line_s + onward_s
+        drive_s = trip(context, origin, chute, USUAL_M_S).expected_s
+        return drive_s + line_cost_s(context, load_of(chute)) + onward_s
 
     return candidates[0] if len(candidates) == 1 else min(candidates, key=cycle_s)
 
@@ -58,6 +60,29 @@ def chute_in_a_hurry(
     soonest = min(candidates, key=delivery_s)
     can_make_it = trip(context, origin, soonest, USUAL_M_S).slack_s(cutoff, wall) < inf
     return soonest if can_make_it and delivery_s(soonest) + _WORTH_A_NEW_LABEL_S < usual_s else usual
+
+
+def tour_from(
+    tours: Tours,
+    induct: NodeId,
+    choices: Iterable[tuple[Row, Sequence[NodeId]]],
+    start: float,
+    urgent_s: float,
+    line_s: Callable[[NodeId], float] = lambda _: 0.0,
+) -> tuple[Stop, ...]:
+    """For parcels that leave a belt together at the wall time `start`, each with its candidate chutes."""
+    floor, drops = tours.floor, []
+    for row, candidates in choices:
+        if chutes := list(filter(floor.has, candidates)):
+            left_s = inf if row.terms.cutoff is None else row.terms.cutoff - start
+            least_s = min(floor.from_induct_m(induct, floor.cell_of(one)) for one in chutes) / tours.speed_m_s
+            left_s = inf if left_s < least_s else left_s  # one that is too late gains nothing by going first
+            drops.append(Drop(row.task, chutes, 0.0 if row.level else left_s - urgent_s, left_s))
+    return tours.best(floor.cell_of(induct), drops, line_s)
+
+
+def line_cost_s(context: NodeContext, load: float) -> float:
+    return _TURNS_AT_CAPACITY * _turn_s(context) * load**2
 
 
 def _turn_s(context: NodeContext) -> float:

@@ -11,7 +11,8 @@ from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
-from skerry.induct.chutes.choice import choose_chute, chute_in_a_hurry
+from skerry.floors.tours import Stop, Tours
+from skerry.induct.chutes.choice import choose_chute, chute_in_a_hurry, line_cost_s, tour_from
 from skerry.induct.config import InductConfig
 from skerry.induct.pending_requests import PENDING_MAX, PendingRequests, Steps
 from skerry.induct.service.robot_drains import RobotDrains
@@ -100,6 +101,42 @@ class ChuteStates:
         it is still on its belt and has become urgent."""
         if len(row.chutes) == 1:
             return row.eject
+        best, candidates = self._best_prospect(row, origin, avoid)
+        if best >= _Prospect.BLOCKED:
+            return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
+        context, is_kept = self._context, keep and row.eject in candidates
+        chute = row.eject if is_kept else choose_chute(context, origin, candidates, self.load_of)
+        if (cutoff := row.terms.cutoff) is not None and (origin == context.me or not is_kept):
+            urgent_s = self._config.urgent_s
+            chute = chute_in_a_hurry(
+                context, origin, candidates, self.load_of, usual=chute, cutoff=cutoff, urgent_s=urgent_s
+            )
+        if not is_kept or chute != row.eject:
+            self._wire.send(chute, ChuteChosen())
+        return chute
+
+    def plan_tour(self, rows: Sequence[Row], speed_m_s: float) -> tuple[Stop, ...]:
+        """For parcels that are on one robot at this belt. It leaves out any that has no chute left."""
+        context, choices = self._context, []
+        for row in rows:
+            best, candidates = self._best_prospect(row, context.me)
+            is_fixed = best >= _Prospect.BLOCKED or row.route.is_late
+            choices.append((row, [row.told_chute] if is_fixed else candidates))
+        tours = Tours(context.floor, context.travel, speed_m_s, context.handling_s)
+        start = context.wall() + context.handling_s
+        tour = tour_from(tours, context.me, choices, start, self._config.urgent_s, self._line_cost_s)
+        for task, chute in tour:
+            if not any(row.task == task and row.told_chute == chute for row in rows):
+                self._wire.send(chute, ChuteChosen())
+        return tour
+
+    def _line_cost_s(self, chute: NodeId) -> float:
+        return line_cost_s(self._context, self.load_of(chute))
+
+    def _best_prospect(
+        self, row: Row, origin: NodeId, avoid: Collection[NodeId] = ()
+    ) -> tuple[_Prospect, list[NodeId]]:
+        """And the task's chutes that have it."""
         floor, ejects = self._context.floor, row.ejects
 
         def prospect(chute: NodeId) -> _Prospect:
@@ -114,19 +151,7 @@ class ChuteStates:
             return _Prospect.FREE if chute in ejects else _Prospect.FREE_OVERFLOW
 
         best = min(map(prospect, row.chutes))
-        candidates = [chute for chute in row.chutes if prospect(chute) is best]
-        if best >= _Prospect.BLOCKED:
-            return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
-        context, is_kept = self._context, keep and row.eject in candidates
-        chute = row.eject if is_kept else choose_chute(context, origin, candidates, self.load_of)
-        if (cutoff := row.terms.cutoff) is not None and (origin == context.me or not is_kept):
-            urgent_s = self._config.urgent_s
-            chute = chute_in_a_hurry(
-                context, origin, candidates, self.load_of, usual=chute, cutoff=cutoff, urgent_s=urgent_s
-            )
-        if not is_kept or chute != row.eject:
-            self._wire.send(chute, ChuteChosen())
-        return chute
+        return best, [chute for chute in row.chutes if prospect(chute) is best]
 
     def note_silence(self, chute: NodeId, is_silent: bool) -> None:
         if is_silent != (chute in self._silent):

@@ -1,4 +1,4 @@
-"""The empty robots in an induct station's berths, and which of them is tried next.
+"""The robots that have room in an induct station's berths, and which of them is tried next.
 
 An *award* pairs a parcel on offer with one of them. It lasts until the belt accepts the order to load.
 A belt that refuses doesn't say whether it is the robot that is gone or the dock that is blocked. So every
@@ -26,6 +26,7 @@ _TRY_BLOCKED_S = 5.0
 class Waiter:
     speed_m_s: float
     heard_at: float
+    aboard: int = 0  # parcels
     failed_at: float = -inf
 
     @property
@@ -38,6 +39,7 @@ class Award(NamedTuple):
     robot: NodeId
     speed_m_s: float
     at: float
+    aboard: int = 0  # before this parcel
 
 
 class Berths:
@@ -61,12 +63,12 @@ class Berths:
         berths = self._context.equipment.berths
         self._free_at = ([-inf] * berths + self._free_at)[-berths:]
 
-    def on_ready(self, robot: NodeId, speed_m_s: float, now: float) -> None:
+    def on_ready(self, robot: NodeId, speed_m_s: float, aboard: int, now: float) -> None:
         if waiter := self.robots.get(robot):
-            waiter.heard_at = now
+            waiter.heard_at, waiter.aboard = now, aboard
         else:
             self.forget_absent(now)
-            self.robots[robot] = Waiter(speed_m_s, now)
+            self.robots[robot] = Waiter(speed_m_s, now, aboard)
 
     def on_leaving(self, robot: NodeId) -> None:
         self.robots.pop(robot, None)
@@ -94,7 +96,8 @@ class Berths:
 
     def make_award(self, task: str, robot: NodeId, now: float) -> Award:
         assert self.award is None, "there is one award at a time"
-        self.award = Award(task, robot, self.robots[robot].speed_m_s, now)
+        waiter = self.robots[robot]
+        self.award = Award(task, robot, waiter.speed_m_s, now, waiter.aboard)
         return self.award
 
     def is_still_tried(self, award: Award, now: float, is_of_use: Callable[[NodeId], bool]) -> bool:

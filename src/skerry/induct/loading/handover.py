@@ -14,6 +14,7 @@ and comes back only if the vehicle has never been told to lift it, or the belt h
 """
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -24,6 +25,7 @@ from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_list import correct_belt_list, unaccounted_for
 from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
+from skerry.induct.loading.filling import Filling
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.pairing import Pairing
@@ -77,6 +79,7 @@ class HandoverControl:
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
         self._pairing = Pairing(context, auctioneer, self._queue, self._head, loadings.in_doubt)
+        self._filling = Filling(context, belt, ledger, berths, loadings, chutes, config)
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
@@ -214,8 +217,17 @@ class HandoverControl:
     def withhold(self, eject: NodeId, on: bool) -> None:
         self._queue.withhold(eject, on)
 
-    def on_ready(self, robot: NodeId, speed_m_s: float, now: float) -> None:
-        self._berths.on_ready(robot, speed_m_s, now)
+    def on_ready(self, robot: NodeId, speed_m_s: float, aboard: int, now: float) -> None:
+        self._berths.on_ready(robot, speed_m_s, aboard, now)
+
+    def sends_off(self, robot: NodeId, now: float, *, in_any_case: bool) -> bool:
+        """Whether a robot that has a parcel is to leave. If so, it is given no other."""
+        if robot not in self.robots:
+            return not any(loading.robot == robot for loading in self.doubts.values())
+        has_a_parcel = self._pairing.has_a_parcel_for(robot)
+        if leaves := in_any_case or self._filling.sends_off(robot, now, has_a_parcel=has_a_parcel):
+            self.on_leaving(robot)
+        return leaves
 
     def on_leaving(self, robot: NodeId) -> None:
         self._berths.on_leaving(robot)
@@ -226,7 +238,8 @@ class HandoverControl:
             self._grant(row, robot)
 
     def _grant(self, row: Row, robot: NodeId) -> None:
-        grant = Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading)
+        tour = self._filling.tour_with(row.task, robot)
+        grant = Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading, tour)
         self._dock.send(robot, grant)
 
     def load(self, now: float, *, halted: bool = False) -> float:
@@ -318,17 +331,22 @@ class HandoverControl:
             return inf
         if now < (not_before := max(berths.next_free_at, self._pairing.rests_until)):
             return not_before
-        if not (candidates := berths.candidates(now, self._pairing.may_load)):
+        if not (candidates := berths.candidates(now, partial(self._may_load, now))):
             return inf
-        if (pair := self._pairing.choose(candidates, now, halted=halted)) is None:
+        most = max(berths.robots[robot].aboard for robot in candidates)
+        fullest = [robot for robot in candidates if berths.robots[robot].aboard == most]
+        if (pair := self._pairing.choose(fullest, now, halted=halted)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
         return self._order(berths.make_award(*pair, now), now)
 
+    def _may_load(self, now: float, robot: NodeId) -> bool:
+        return self._pairing.may_load(robot) and self._filling.may_load(robot, now)
+
     def _still_stands(self, award: Award, now: float) -> bool:
         is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now, self._pairing.may_load)
+        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._may_load, now))
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
         return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 
@@ -348,7 +366,8 @@ class HandoverControl:
                 self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._berths.on_ordered(award, now)
-        loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, now)
+        bundle = self._filling.on_ordered(award)
+        loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, bundle, now)
         # With mirrors, a lying robot is likelier than an old row.
         if loading.stage is Stage.BOUND and not self._ledger.peers:
             self._forgotten.add(task)
@@ -357,8 +376,12 @@ class HandoverControl:
 
     def _follow(self, loading: Loading, now: float, *, halted: bool = False) -> None:
         is_cut_off = not (self.on_the_wire and self._drains.has_caught_up)
+        was_held = loading.stage is Stage.HELD
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
-        if loading.stage is Stage.MOVED:
+        if was_held and loading.stage is Stage.LIFTING:
+            self._filling.on_lifting(loading)
+        elif loading.stage is Stage.MOVED:
+            self._filling.on_pickup(loading, now)
             self._record_pickup(loading)
             self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:

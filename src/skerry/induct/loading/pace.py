@@ -27,7 +27,7 @@ class Pace:
         self, line: Sequence[str], first_came_at: float, loadings: Mapping[str, Loading], now: float
     ) -> dict[str, float]:
         """Until each parcel's loading starts. Those whose waits are not known are left out."""
-        waits_s = {task: 0.0 for task, one in loadings.items() if one.waited_s + one.put_off_s < _STALLED_S}
+        waits_s = {task: 0.0 for task, one in loadings.items() if one.lasted_s < _STALLED_S}
         stood_s = now - max(self._picked_at, first_came_at)
         if self._gap_s is not None and stood_s < _stalled_s(self._gap_s):
             waits_s |= {task: place * max(self._gap_s, stood_s) for place, task in enumerate(line, 1)}

@@ -3,6 +3,7 @@
 A robot must have all that the parcel's task requires, and on a first-in, first-out belt the parcel must be
 the head. A strategy that names any other pair is overruled, and is asked again a moment later.
 While a parcel is urgent (`ranking.py`), each robot is proposed only for the first that it can take.
+A robot that has a parcel already is filled before any emptier one is given another (`filling.py`).
 """
 
 from collections.abc import Mapping, Sequence
@@ -47,7 +48,7 @@ class Pairing:
     def may_load(self, robot: NodeId) -> bool:
         """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
         its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
-        is_ordered = any(one.waited_s + one.put_off_s < _ORDER_ARRIVES_S for one in its_loadings)
+        is_ordered = any(one.lasted_s < _ORDER_ARRIVES_S for one in its_loadings)
         return not is_ordered and self.has_a_parcel_for(robot)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
@@ -56,7 +57,7 @@ class Pairing:
         A head whose loading is in doubt can leave only with the robot of that loading.
         """
         if loading := self._in_doubt.get(self._head.task or ""):
-            return loading.robot != robot and loading.waited_s + loading.put_off_s > self._context.handling_s
+            return loading.robot != robot and loading.lasted_s > self._context.handling_s
         return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
 
     def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:

@@ -7,6 +7,8 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
+    a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
+    the carrier may still be busy with a companion                          the lease does not run out
 
 A robot does its part by asking the way whenever it is held up (`robot/course.py`). It may be in false
 hands, and a station may fail again and again, so each of these has a limit that nothing renews.
@@ -15,6 +17,7 @@ hands, and a station may fail again and again, so each of these has a limit that
 from math import inf
 
 from skerry.floors.next_door import NEXT_DOOR_STAY_S
+from skerry.induct.bundle_index import BundleIndex
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -23,7 +26,7 @@ from skerry.induct.outcomes.eject_monitor import EjectMonitor
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
 _LOOK_AHEAD_S = 60.0
@@ -41,7 +44,9 @@ class CarrierLeases:
         config: InductConfig,
         monitor: EjectMonitor,
         dead_ends: DeadEnds,
+        bundles: BundleIndex,
     ) -> None:
+        self._bundles = bundles
         self._context = context
         self._ledger = ledger
         self._config = config
@@ -75,17 +80,58 @@ class CarrierLeases:
     def on_change(self, row: Row, now: float, *, is_inherited: bool) -> None:
         way, timer = (row.route.version, row.heading), self.timers.get(row.task)
         if timer is None and (row.picked or self._ledger.owner != self._context.me):
-            self.timers[row.task] = timer = self.trips.first_timer(row, now)
+            self.timers[row.task] = timer = self._first_timer(row, now)
             timer.way = way
             if row.picked and is_inherited:
-                timer.extend(now + self.trips.away_s(row))
+                timer.extend(now + self._away_s(row))
+            elif row.picked:
+                self.renew_companions(row, self._ledger.owner, now, is_on_time=True)
         elif timer and timer.way != way and not row.void:
             if timer.way[0] != way[0] or timer.way[1].eject != row.eject:
                 timer.on_another_chute()
             timer.way, timer.reach_s = way, None
-            self._renew(timer, self.trips.first_timer(row, now), is_on_time=True)
+            self._renew(timer, self._first_timer(row, now), is_on_time=True)
+            if row.origin != NOBODY:
+                self.renew_companions(row, row.origin, now, is_on_time=True)
         if timer and row.rejected:
             timer.renewed_until = timer.reported_until = -inf
+
+    def _first_timer(self, row: Row, now: float) -> CarrierTimer:
+        """The carrier may be anywhere on its tour, so this allows for the whole of that."""
+        return self.trips.first_timer(row, self._bundles.companions(row), now)
+
+    def _timer_from(self, station: NodeId, row: Row, now: float) -> CarrierTimer:
+        return self.trips.timer_from(station, row, self._bundles.still_aboard(row), now)
+
+    def _away_s(self, row: Row) -> float:
+        return self.trips.away_s(row) + self.rest_of_tour_s(row)
+
+    def rest_of_tour_s(self, row: Row) -> float:
+        return self.trips.rest_of_tour_s(row, self._bundles.still_aboard(row))
+
+    def renew_companions(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> list[Row]:
+        """Its carrier has been at this station. Returns the parcels whose leases that has renewed.
+
+        The news may be old, so it shortens no lease.
+        """
+        renewed = []
+        for other, timer in self._leased_companions(row):
+            fresh = self._timer_from(station, other, now)
+            fresh.overdue_at = max(fresh.overdue_at, timer.overdue_at)
+            fresh.late_at = max(fresh.late_at, timer.late_at + timer.halted_s)
+            if self._renew(timer, fresh, is_on_time=is_on_time):
+                timer.ignores_reports = False
+                renewed.append(other)
+        return renewed
+
+    def on_late_loading(self, row: Row, now: float) -> None:
+        """Its carrier may still be in the berth with the earlier parcels."""
+        for other, timer in self._leased_companions(row):
+            timer.extend(now + self._away_s(other))
+
+    def _leased_companions(self, row: Row) -> list[tuple[Row, CarrierTimer]]:
+        aboard = (other for other in self._bundles.still_aboard(row) if other.open and not other.void)
+        return [(other, timer) for other in aboard if (timer := self.timers.get(other.task))]
 
     def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
         """True if that has renewed the lease. `is_on_time`: the carrier waits where it should.
@@ -98,20 +144,20 @@ class CarrierLeases:
         if is_sent_back and timer.held_s >= NEXT_DOOR_STAY_S:
             timer.ignore_reports()
             return False
-        return self._renew(timer, self.trips.timer_from(station, row, now), is_on_time=is_on_time)
+        return self._renew(timer, self._timer_from(station, row, now), is_on_time=is_on_time)
 
     def on_return(self, row: Row, silent_s: float, now: float) -> None:
         """Of one of its places from a silence. A short one is within the grace of any lease."""
         timer, config = self.timers[row.task], self._config
         if silent_s >= min(config.overdue_s, config.grace_s / 4) and timer.missed_s < self._summed_patience_s:
-            timer.extend(now + self.trips.search_s(row))
+            timer.extend(now + self.trips.search_s(row) + self.rest_of_tour_s(row))
 
     def on_stall(self, stalled_s: float, now: float) -> None:
         """The ledger has committed nothing for so long."""
         give_up_s = self._config.give_up_s
         for task, timer in self.timers.items():
             if stalled_s >= give_up_s and not timer.away_s and (row := self._ledger.rows.get(task)):
-                timer.away_s = self.trips.away_s(row)
+                timer.away_s = self._away_s(row)
             if timer.missed_s < self._summed_patience_s:
                 timer.extend(now + max(give_up_s, timer.away_s, timer.reach_s or 0.0))
 
@@ -128,7 +174,8 @@ class CarrierLeases:
                 timer.overdue_at = min(timer.overdue_at, soonest.overdue_at)
                 timer.late_at = min(timer.late_at, soonest.late_at)
             elif closes_an_aisle and row.picked and floor.has(row.eject):
-                timer.late_at = max(timer.late_at, self.trips.detour_late_at(row, now))
+                late_at = self.trips.detour_late_at(row, now) + self.rest_of_tour_s(row)
+                timer.late_at = max(timer.late_at, late_at)
 
     def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
         """A crawl is added to each trip as an emergency stop is, since trips are timed at full speed."""
@@ -159,15 +206,25 @@ class CarrierLeases:
                 timer.reported_until = seen.made_by + self._config.give_up_s
 
     def may_be_unheard(self, row: Row, now: float) -> bool:
-        """Whether its carrier, which is not at its chute, may be waiting at one that can't say so.
+        """Whether its carrier, which is not at its chute, may be waiting at one that can't say so."""
+        return self._may_wait_elsewhere(row, now) or any(
+            now < timer.void_at
+            or timer.was_just_unseen(now)
+            or self._may_wait_elsewhere(other, now)
+            or self._may_wait_in_silence({other.eject}, timer)
+            for other, timer in self._leased_companions(row)
+        )
 
-        One that has not been told of a redirect is waited for until it has been to an induct station to ask.
-        """
+    def _may_wait_elsewhere(self, row: Row, now: float) -> bool:
+        """A carrier that has not been told of a redirect is waited for until it has been to ask."""
         timer, others = self.timers[row.task], self.places(row) - {row.eject}
         if row.told_chute in others:
             is_hidden = self._monitor.is_silent(row.told_chute) or timer.was_just_unseen(now)
             return is_hidden and timer.missed_s < self._summed_patience_s + self.trips.away_s(row)
-        return any(self._monitor.is_silent(one) and not self._dead_ends.is_gone(one) for one in others) and (
+        return self._may_wait_in_silence(others, timer)
+
+    def _may_wait_in_silence(self, chutes: set[NodeId], timer: CarrierTimer) -> bool:
+        return any(self._monitor.is_silent(one) and not self._dead_ends.is_gone(one) for one in chutes) and (
             timer.missed_s < self._summed_patience_s
         )
 

@@ -38,6 +38,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.induct.bundle_index import BundleIndex
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
@@ -90,6 +91,7 @@ class OverdueTracker:
         inherited: InheritedWaits,
         chutes: ChuteStates,
         recall: PermitRecall,
+        bundles: BundleIndex,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -107,7 +109,7 @@ class OverdueTracker:
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask, ledger.once_synced)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
-        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends)
+        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends, bundles)
         self._trips, self._timers = self._leases.trips, self._leases.timers
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 
@@ -127,7 +129,8 @@ class OverdueTracker:
         row = self._ledger.rows.get(task)
         if row is None or not row.open:
             self._open.pop(task, None)
-            self._timers.pop(task, None)
+            if self._timers.pop(task, None) and row and row.end.kind is OutcomeKind.DELIVERED:
+                self._renew_companions(row, row.eject, now, is_on_time=True)
             return
         self._leases.on_change(row, now, is_inherited=task not in self._open)
         self._open[task] = now
@@ -144,6 +147,9 @@ class OverdueTracker:
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
         self._leases.count(tick_s, now, halted=halted, commits=commits)
+        for task, doubt in self._handover.doubts.items() if self._handover else ():
+            if doubt.lasted_s >= self._config.overdue_s and (row := self._ledger.rows.get(task)):
+                self._leases.on_late_loading(row, now)
         self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
         if commits:
@@ -257,6 +263,7 @@ class OverdueTracker:
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
                 wait_s = self._trips.report_s(row) + self._config.overdue_s + timer.halted_s
+                wait_s += self._leases.rest_of_tour_s(row)
                 if not timer.has_been_answered_for(wait_s, now):
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
@@ -276,7 +283,14 @@ class OverdueTracker:
         _, overdue, at_eject = row.carrier_status
         if is_renewed and is_on_time and (overdue or (station == row.eject and not at_eject)):
             self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
+        if is_renewed:
+            self._renew_companions(row, station, now, is_on_time=is_on_time or station == row.eject)
         return is_renewed
+
+    def _renew_companions(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> None:
+        for other in self._leases.renew_companions(row, station, now, is_on_time=is_on_time):
+            if is_on_time and other.carrier_status.overdue and not self.eject_monitor.is_silent(other.eject):
+                self._write_status(other, overdue=False, at_eject=other.carrier_status.at_eject)
 
     def _end_dropped(self, row: Row) -> None:
         """The belt's sensor may show the pick only after the receipt has come."""

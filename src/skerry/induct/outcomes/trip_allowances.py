@@ -1,6 +1,8 @@
 """How long a sequencer allows a carrier for its trip, for a detour, and for the line at a chute."""
 
+from collections.abc import Sequence
 from functools import lru_cache
+from itertools import pairwise, permutations
 from math import inf
 
 from skerry.floors import guard
@@ -10,6 +12,7 @@ from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
+from skerry.model.equipment import MOST_LOAD_POSITIONS
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
@@ -25,6 +28,8 @@ _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 _BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
 _PERIODS = 4  # of the slowest light, since a carrier may miss some greens
+
+_COMPANIONS_MAX = MOST_LOAD_POSITIONS - 1
 
 _DRIVES_KEPT = 256  # each takes a search of the floor, and a waiting carrier is heard again and again
 
@@ -43,19 +48,44 @@ class TripAllowances:
             period_s = passages_of(context.floor, context.equipment).longest_period_s(context.handling_s)
             self._at_lights_s = _PERIODS * period_s
 
-    def first_timer(self, row: Row, now: float) -> CarrierTimer:
+    def first_timer(self, row: Row, companions: Sequence[Row], now: float) -> CarrierTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
             return CarrierTimer(now, -inf, now)
         # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
         # makes a parcel overdue early.
         way_s = self.drive_s if row.origin == NOBODY and not row.route.is_late else self._onward_s
-        return self._lease(row, 0.0 if row.carrier_status.at_eject else way_s(row), now)
+        drive_s, start = way_s(row), self._ledger.owner if row.origin == NOBODY else row.origin
+        if row.carrier_status.at_eject:
+            drive_s, start = 0.0, row.eject
+        return self._lease(row, drive_s + self._companions_s(start, row, companions), now)
 
-    def timer_from(self, station: NodeId, row: Row, now: float) -> CarrierTimer:
+    def timer_from(self, station: NodeId, row: Row, companions: Sequence[Row], now: float) -> CarrierTimer:
         """For a carrier that is at this station now."""
         floor = self._context.floor
         has_a_way = station != row.eject and floor.has(station) and floor.has(row.eject)
-        return self._lease(row, self._between_s(row, station, row.eject) if has_a_way else 0.0, now)
+        drive_s = self._between_s(row, station, row.eject) if has_a_way else 0.0
+        return self._lease(row, drive_s + self._companions_s(station, row, companions), now)
+
+    def _companions_s(self, start: NodeId, row: Row, companions: Sequence[Row]) -> float:
+        """What the other parcels aboard may add to its trip. Its carrier may take them first, in any order,
+        and may wait at a silent chute for as long as it does before it asks the way."""
+        floor, context = self._context.floor, self._context
+        if not (row.bundle and floor.has(row.eject)) or self.has_lost_its_carrier(row):
+            return 0.0
+        has_room = start == self._ledger.owner and len(companions) + 1 < context.positions_of(row.carrier)
+        start = start if floor.has(start) else row.eject
+        chutes = [other.told_chute for other in companions if floor.has(other.told_chute)]
+
+        def way_s(*stations: NodeId) -> float:
+            return sum(self._between_s(row, *leg) for leg in pairwise(stations))
+
+        longest_s = max(way_s(start, *order, row.eject) for order in permutations(chutes[:_COMPANIONS_MAX]))
+        stops_s = len(companions) * (context.handling_s + ASK_NEXT_DOOR_S)
+        return longest_s - way_s(start, row.eject) + stops_s + self._config.dwell_s * has_room
+
+    def rest_of_tour_s(self, row: Row, companions: Sequence[Row]) -> float:
+        """The most that the other parcels aboard may add, wherever its carrier is."""
+        return self._companions_s(row.eject, row, companions)
 
     def _lease(self, row: Row, drive_s: float, now: float) -> CarrierTimer:
         timer = self.timer(drive_s, now)
