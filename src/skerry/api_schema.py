@@ -64,6 +64,12 @@ class Place:
     y: int | float
 
 
+class TourStop(_Record):
+    id: Annotated[str, _doc("A parcel's barcode.")]
+    eject: str
+    state: State
+
+
 class Task(_Record):
     id: Annotated[str, _doc("The parcel's barcode.")]
     induct: str
@@ -84,7 +90,13 @@ class Task(_Record):
     overflow: Annotated[str | None, _doc("The chute for when none of those can take it.")] = None
     destination: Annotated[str | None, _doc("A label for people and reports.")] = None
     requires: Annotated[tuple[str, ...], _doc("The capabilities that its robot must have.")] = ()
-    # These two follow the clock, so they don't count when tasks are compared.
+    trip: Annotated[int | None, _doc("The same for parcels that one robot took from `induct` at once.")] = (
+        None
+    )
+    # These three follow the clock or other tasks, so they don't count when tasks are compared.
+    tour: Annotated[tuple[TourStop, ...], _doc("That trip's parcels in order, while this one is aboard.")] = (
+        field(default=(), compare=False)
+    )
     expected_at: Annotated[_Time, _doc("Its delivery. Null once it has ended, or if nobody can tell.")] = (
         field(default=None, compare=False)
     )

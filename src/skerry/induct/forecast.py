@@ -8,6 +8,7 @@ No time is given where the station has nothing to go by:
     on a robot    the parcel is overdue, has been sent on to another chute, or its chute is full or drained
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 from math import ceil
 from operator import attrgetter
@@ -31,6 +32,7 @@ _HOLDS_S = 1.0
 class Outlook(NamedTuple):
     expected_at: float | None = None  # Unix time
     at_risk: bool = False
+    tour: Sequence[Row] = ()
 
 
 class Forecast:
@@ -62,12 +64,12 @@ class Forecast:
         """With no expected time, a parcel is at risk once it is urgent or too late."""
         if not row.open:
             return Outlook()
-        trip_s, cutoff = self._trip_s(row), row.terms.cutoff
-        expected_at = None if trip_s is None else self._expected_at(row, trip_s)
+        trip_s, cutoff, tour = self._trip_s(row), row.terms.cutoff, self._tour(row) if row.picked else []
+        expected_at = None if trip_s is None else self._expected_at(row, trip_s, tour)
         if expected_at is None:
             safe_from = self._wall + (trip_s or 0.0) + self._config.urgent_s
-            return Outlook(None, cutoff is not None and cutoff < safe_from)
-        return Outlook(ceil(expected_at), cutoff is not None and cutoff < expected_at + _MARGIN_S)
+            return Outlook(None, cutoff is not None and cutoff < safe_from, tour)
+        return Outlook(ceil(expected_at), cutoff is not None and cutoff < expected_at + _MARGIN_S, tour)
 
     def _trip_s(self, row: Row) -> float | None:
         if not (self._context.floor.has(self._owner) and self._context.floor.has(row.eject)):
@@ -75,7 +77,7 @@ class Forecast:
         speed_m_s = row.speed_m_s or (self._handover.pace.speed_m_s if self._handover else USUAL_M_S)
         return trip(self._context, self._owner, row.eject, speed_m_s).expected_s
 
-    def _expected_at(self, row: Row, trip_s: float) -> float | None:
+    def _expected_at(self, row: Row, trip_s: float, tour: Sequence[Row]) -> float | None:
         handling_s, wall = self._context.handling_s, self._wall
         if not row.picked:
             wait_s = self._waits_s.get(row.task)
@@ -85,11 +87,11 @@ class Forecast:
             return None
         if not (picked_up_at := row.times.picked_up_at):
             return None
-        if self._bundles.companions(row):
-            return self._expected_on_its_tour(row)
+        if tour:
+            return self._expected_on(tour, row)
         return max(picked_up_at + trip_s - handling_s, wall + handling_s)
 
-    def tour(self, row: Row) -> list[Row]:
+    def _tour(self, row: Row) -> list[Row]:
         """The parcels of its bundle: the delivered ones, and then the open ones in the order of their stops.
 
         That order is not stored. It is worked out again, as the belt's station did for these chutes.
@@ -106,9 +108,9 @@ class Forecast:
         )
         return sorted(done, key=lambda one: one.end.at) + to_do
 
-    def _expected_on_its_tour(self, row: Row) -> float:
+    def _expected_on(self, tour: Sequence[Row], row: Row) -> float:
         """A stop that is late puts off all that follow it."""
-        tour, tours = self.tour(row), self._tours(row)
+        tours = self._tours(row)
         cell, at = self._context.floor.cell_of(self._owner), self._left_at(row)
         for one in tour:
             goal = self._context.floor.cell_of(one.eject)

@@ -116,6 +116,12 @@ class Redirect(Struct, frozen=True):
         return self.ejects if self.overflow is None else (*self.ejects, self.overflow)
 
 
+class TourStop(Struct, frozen=True):
+    barcode: str
+    eject: NodeId
+    state: State
+
+
 class TaskStatus(Struct, frozen=True):
     task_request: TaskRequest  # with the chutes and the priority that it has now
     induct: NodeId
@@ -131,6 +137,8 @@ class TaskStatus(Struct, frozen=True):
     ended_at: float | None = None
     expected_at: float | None = None  # its delivery, if the task is open and that can be told
     at_risk: bool = False  # of missing its cutoff, or it has, and is still open
+    trip: int | None = None  # the same for the parcels that one robot took from this station at once
+    tour: tuple[TourStop, ...] = ()  # all of those, in order, while this task is open and has any company
 
 
 WRITTEN_OFF = "written_off"

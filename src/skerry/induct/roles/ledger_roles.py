@@ -42,8 +42,8 @@ from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.model.requests import NumberedOutcome, Query, StandStop
 from skerry.model.strategy import Auctioneer
-from skerry.model.task_id import TaskId, parse_task
-from skerry.model.tasks import State, TaskRequest, TaskStatus
+from skerry.model.task_id import TaskId, barcode_of, parse_task
+from skerry.model.tasks import State, TaskRequest, TaskStatus, TourStop
 from skerry.net.wire.messages import CarrierSeen, Wire
 from skerry.net.wire.replication import Replicate
 
@@ -388,6 +388,12 @@ def _status_of(
         ended_at=times.ended_at or None,
         expected_at=outlook.expected_at,
         at_risk=outlook.at_risk,
+        trip=row.bundle if row.picked and row.bundle else None,
+        tour=tuple(
+            TourStop(barcode_of(one.task), one.eject, _state(one, one.carrier))
+            for one in (ledger.committed.get(planned.task) for planned in outlook.tour)
+            if one and one.picked
+        ),
     )
 
 

@@ -8,7 +8,7 @@ from typing import Annotated
 from fastapi import Depends, Request
 from msgspec.structs import replace
 
-from skerry.api_schema import GoneTask, Place, Task
+from skerry.api_schema import GoneTask, Place, Task, TourStop
 from skerry.floors.floor import Cell
 from skerry.induct import InductConfig, InductNode
 from skerry.model import tasks
@@ -81,6 +81,10 @@ class Backend:
             requires=request.requires,
             expected_at=time_of(status.expected_at),
             at_risk=status.at_risk,
+            trip=status.trip,
+            tour=tuple(
+                TourStop(id=one.barcode, eject=name_of(one.eject), state=one.state) for one in status.tour
+            ),
         )
 
     def gone_task_of(self, gone: tasks.GoneTask, earlier: tuple[TaskStatus, ...]) -> GoneTask:
