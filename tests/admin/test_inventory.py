@@ -331,3 +331,12 @@ def test_an_inventory_of_940_nodes_with_real_hardware_needs_no_edit(init, folder
         assert driver.kind == ("vda5050" if prefix_of(node) == "robot" else "modbus")
     run("bundle", "AMR-599")
     assert b'serial_number = "0599"' in unpacked("skerry-127.3.2.200.tar.gz")["site/robot-599.toml"]
+
+
+@pytest.mark.parametrize("steers_round", [False, True])
+def test_two_real_vehicles_get_traffic_control_unless_they_steer_round_each_other(init, folder, steers_round):
+    stations = SHORT.format(VDA + ",belt.kind,chute.kind").splitlines(keepends=True)
+    bare = [row[:-1] + (",,,,,,none\n" if "induct" in row else ",,,,,,,none\n") for row in stations[1:]]
+    second = VEHICLE.replace("0.9,", "0.10,").replace(",1,", ",2,")
+    init("".join([stations[0], *bare, VEHICLE, second]), *["--steers-round"] * steers_round)
+    assert folder.plan().plan.settings.has_scanners is not steers_round

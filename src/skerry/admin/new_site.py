@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import tomlkit
-from msgspec import to_builtins
+from msgspec import UNSET, convert, to_builtins
 
 from skerry.admin.examples import EXAMPLES
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
@@ -28,6 +28,7 @@ from skerry.floors.lif import LifOptions, is_lif
 from skerry.floors.map_file import PLAIN, map_rows, read_map
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
+from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
@@ -97,6 +98,8 @@ def write_nodes(
     ports: Iterator[int],
     accepted: Collection[str],
     belt: str,
+    *,
+    steers_round: bool = False,
 ) -> list[str]:
     """Writes a site of these nodes, or nothing at all. Returns their names."""
     if sum(kind_of(node) is Kind.INDUCT for node in nodes) == 1 and SINGLE_COPY not in accepted:
@@ -118,7 +121,7 @@ def write_nodes(
     }
     schemes = {name_of(node): "https" if "tls" in new.own else "http" for node, new in nodes.items()}
     with _whole_or_absent(out):
-        folder = _write_head(out, file, channel, _equipment(nodes, belt), schemes)
+        folder = _write_head(out, file, channel, _equipment(nodes, belt, steers_round), schemes)
         _append_nodes(folder, tables)
         signed = folder.sign(folder.next_plan([]), None)
         for node, new in nodes.items():
@@ -127,13 +130,22 @@ def write_nodes(
     return list(map(name_of, nodes))
 
 
-def _equipment(nodes: Mapping[NodeId, NewNode], belt: str) -> dict[str, str]:
+def _equipment(nodes: Mapping[NodeId, NewNode], belt: str, steers_round: bool) -> dict[str, object]:
     """The first plan declares real hardware, so that no station ever takes the site for a trial."""
     named = (
         (port, new.own[port]["kind"]) for new in nodes.values() for port in PORTS.values() if port in new.own
     )
-    equipment = {"real": real.name.lower()} if (real := real_by(real_among(named))) else {}
-    return equipment if belt == "any" else equipment | {"belt": belt}
+    table: dict[str, object] = {"real": real.name.lower()} if (real := real_by(real_among(named))) else {}
+    table |= {} if belt == "any" else {"belt": belt}
+    table |= {"steers_round": True} if steers_round else {}
+    written = convert(table, Equipment)
+    return table | traffic_tables(written, written.for_fleet_of(sum(kind_of(n) is Kind.ROBOT for n in nodes)))
+
+
+def traffic_tables(written: Equipment, planned: Equipment) -> dict[str, object]:
+    """Those of `[equipment]` that a plan has by default. They show the operator what it assumes."""
+    pairs = {"traffic": (written.traffic, planned.traffic), "scanner": (written.scanner, planned.scanner)}
+    return {key: to_builtins(new) for key, (old, new) in pairs.items() if old is UNSET and new is not UNSET}
 
 
 @contextmanager
@@ -156,7 +168,7 @@ def _whole_or_absent(out: Path) -> Iterator[None]:
 
 
 def _write_head(
-    out: Path, file: FloorFile, channel: str, equipment: Mapping[str, str], schemes: Mapping[str, str]
+    out: Path, file: FloorFile, channel: str, equipment: Mapping[str, object], schemes: Mapping[str, str]
 ) -> SiteFolder:
     """The secrets, the floor, and a `site.toml` that has no nodes yet. `save` makes URLs of the `schemes`."""
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)

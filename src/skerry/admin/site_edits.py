@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from tomlkit.exceptions import TOMLKitError
 
 from skerry.admin.locations import check_zone
-from skerry.admin.new_site import draw_on_map
+from skerry.admin.new_site import draw_on_map, traffic_tables
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
@@ -108,19 +108,24 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> No
 
 
 def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
-    """The draft also declares the real hardware that the nodes' own files name."""
+    """The draft also declares the real hardware that the nodes' own files name, and has the traffic control
+    that real vehicles need."""
     real, settings = real_by(real_kinds(folder.path, folder.plan().site)), draft.settings
-    if real <= settings.equipment.declared:
-        return draft
-    equipment = replace(settings.equipment, real="vehicles" if real is Real.VEHICLES else "stations")
+    equipment = settings.equipment
+    if real > equipment.declared:
+        equipment = replace(equipment, real="vehicles" if real is Real.VEHICLES else "stations")
+    equipment = equipment.for_fleet_of(sum(kind_of(node) is Kind.ROBOT for node in draft.nodes))
     return draft._replace(settings=replace(settings, equipment=equipment))
 
 
 def keep_real_hardware(folder: SiteFolder, equipment: Equipment) -> None:
     """Writes into `site.toml` what `with_real_hardware` has added, so that the file agrees with the plan."""
-    if equipment.declared > read_file(folder.draft_file, SiteFile).equipment.declared:
+    written = read_file(folder.draft_file, SiteFile).equipment
+    added = traffic_tables(written, equipment) if equipment.declared is Real.VEHICLES else {}
+    added |= {"real": equipment.real} if equipment.declared > written.declared else {}
+    if added:
         with editing(folder) as site:
-            site.setdefault("equipment", tomlkit.table())["real"] = equipment.real
+            site.setdefault("equipment", tomlkit.table()).update(added)
 
 
 def add_token(folder: SiteFolder, name: str, role: Role) -> str:

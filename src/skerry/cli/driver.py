@@ -7,6 +7,7 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 
 import click
+from msgspec import UNSET, structs
 
 from skerry.admin import driver_check
 from skerry.model.errors import BadInput
@@ -55,6 +56,8 @@ def check(config: Path, move: bool) -> None:
     if not process.drivers:
         raise BadInput(f"{config} names no driver: add a table such as [chute], with a `kind`")
     assembly = process.assemble()
+    # The check has no traffic pilot, so the driver has to find its own way to the next cell.
+    assembly.context.equipment = structs.replace(assembly.context.equipment, scanner=UNSET)
     deck_file = process.open_disk(node.deck_memory, "deck") if isinstance(node, RobotFile) else None
     place = Place(assembly.context, assembly.signed.version, deck_file=deck_file, may_move=move)
 

@@ -77,6 +77,11 @@ def _location(option: str) -> Location:
     metavar="NAME=FIRST-LAST",
     help="Give it to these robots, as in oversize=0-4. It may be repeated.",
 )
+@click.option(
+    "--steers-round",
+    is_flag=True,
+    help="The inventory's vehicles steer round each other by themselves, and need no traffic control.",
+)
 @click.option("--cell-m", default=1.0, type=click.FloatRange(0.1, 100), help="The room that a vehicle needs.")
 @lif_options
 def init(
@@ -91,6 +96,7 @@ def init(
     accept: tuple[str, ...],
     belt: str,
     capability: tuple[str, ...],
+    steers_round: bool,
     cell_m: float,
     lif: LifOptions,
 ) -> None:
@@ -100,6 +106,10 @@ def init(
     """
     map_path, ports = or_example(map_path), itertools.count(port)
     if inventory is None:
+        if steers_round:
+            raise BadInput(
+                "--steers-round: expected --inventory too, since stand-ins need no traffic control"
+            )
         computers, capabilities = list(map(_location, host)), list(map(_capability, capability))
         counts = robots, inducts, ejects
         names = write_site(
@@ -113,7 +123,7 @@ def init(
         for note in file.notes:
             click.echo(note)
         nodes = read_inventory(or_example(inventory), file.floor, click.echo)
-        names = write_nodes(file, out, nodes, ports, accept, belt)
+        names = write_nodes(file, out, nodes, ports, accept, belt, steers_round=steers_round)
     _say_what_comes_next(out, names)
 
 
@@ -126,6 +136,8 @@ def _say_what_comes_next(out: Path, names: list[str]) -> None:
     for line in protection_in_words(plan):
         click.echo(line)
     click.echo(_WHAT_IS_REAL[plan.settings.equipment.declared])
+    if plan.settings.has_scanners:
+        click.echo("Traffic control is on. First put the vehicles' data sheet in [equipment] of site.toml.")
     click.echo(f"Start those on this computer: skerry up {site}")
     if len(nodes_by_host(plan)) > 1:
         click.echo(f"Pack each computer's files: skerry bundle --all --site {site} --out bundles")

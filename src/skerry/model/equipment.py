@@ -4,9 +4,9 @@ The defaults describe ideal equipment: vehicles that start, stop and turn at onc
 docks with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives the meanings.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Meta, Struct, UnsetType, structs
 
 from skerry.model.real_hardware import Real
 from skerry.model.scanner import ScannerSettings
@@ -69,17 +69,30 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # must come from the vehicles' data sheets. Turn it on for any vehicle that can run down.
     battery: BatteryModel | None = None
     # With this, robots keep to lanes, queue and park, without which solid ones lock up within minutes
-    # (journal/140-each-robot-routes-itself.md). It is off because it needs vehicles that follow a route and
-    # report what stands beside them. Turn it on for those. Unset, it is left out of a plan's encoding.
+    # (journal/140-each-robot-routes-itself.md). It is off for stand-ins, which have no bodies. Unset, it is
+    # left out of a plan's encoding.
     traffic: TrafficSettings | UnsetType = UNSET
     # On a first-in, first-out belt only the parcel at the head can be loaded or diverted. Unset means "any".
     belt: Literal["any", "fifo"] | UnsetType = UNSET
     # Which hardware is real. `skerry plan apply` fills this in from the nodes' own files.
     real: Literal["stations", "vehicles"] | UnsetType = UNSET
     # With this and `traffic`, vehicles that have only a scanner share a floor without contact
-    # (journal/2500-the-pilot.md). It is off because it needs their data sheet, and a driver that takes
-    # orders. Turn it on for those.
+    # (journal/2500-the-pilot.md). It needs a driver that takes orders, so it is off for stand-ins.
+    # `for_fleet_of` turns both on for real vehicles.
     scanner: ScannerSettings | UnsetType = UNSET
+    # On, real vehicles need no traffic control, and drive the shortest ways at full speed. It is off because
+    # vehicles that only stop for each other then deadlock (journal/2660-the-pilots-orders-in-vda-5050.md).
+    # Turn it on only if they steer round each other by themselves.
+    steers_round: bool | UnsetType = UNSET
+
+    def for_fleet_of(self, robots: int, seen: Real = Real.NOTHING) -> Self:
+        """With traffic control, if vehicles that are declared or `seen` to be real share the floor and need
+        it. A data sheet that is left out promises no warning field."""
+        if Real.VEHICLES not in (self.declared, seen) or robots < 2 or self.steers_round is True:
+            return self
+        traffic = TrafficSettings() if self.traffic is UNSET else self.traffic
+        scanner = ScannerSettings(warning_field=False) if self.scanner is UNSET else self.scanner
+        return structs.replace(self, traffic=traffic, scanner=scanner)
 
     @property
     def declared(self) -> Real:

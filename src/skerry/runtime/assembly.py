@@ -13,7 +13,7 @@ own addresses, its radio's channel or its strategy raises `PlanChanged`, and the
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from operator import call
 from pathlib import Path
@@ -28,6 +28,7 @@ from skerry.grants.station import StationPorts, TrafficStation
 from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
+from skerry.model.equipment import Equipment
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,
@@ -36,6 +37,7 @@ from skerry.model.ports import (
     Recorder,
     WallClock,
 )
+from skerry.model.real_hardware import Real
 from skerry.model.strategy import Auctioneer, Bidder, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
@@ -43,12 +45,13 @@ from skerry.robot.pilot import Pilot
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.runtime.no_belt import NoAuction
-from skerry.runtime.piloted_vehicle import PilotedChassis, PilotedVehicle
+from skerry.runtime.piloted_vehicle import BodilessVehicle, PilotedChassis, PilotedVehicle
 from skerry.runtime.traffic_nodes import EjectInTraffic, InductInTraffic, RobotInTraffic
 from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
     PlanAcceptor,
+    PlanChanged,
     PlanExchange,
     Settings,
     SignedPlan,
@@ -56,6 +59,7 @@ from skerry.site_plan import (
     choose_plan,
     keep_successor,
 )
+from skerry.site_plan.rights import check_traffic, with_traffic_control
 from skerry.strategies import strategy_named
 from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
 from skerry.transfer.gated_conveyor import GatedConveyor
@@ -73,6 +77,7 @@ class UnpackedPlan:
 
     signed: SignedPlan
     floor: Floor
+    equipment: Equipment  # the plan's, with the traffic control that real vehicles need
     robots: Collection[NodeId]
     strategy: Strategy
     configs: Configs
@@ -82,16 +87,24 @@ class UnpackedPlan:
     terms: Terms | None  # of traffic, if vehicles have scanners
 
     @classmethod
-    def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
-        plan = signed.plan
+    def of(
+        cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path, seen: Real = Real.NOTHING
+    ) -> "UnpackedPlan":
+        """`seen` is the real hardware that the files on the node's computer name."""
+        plan = with_traffic_control(signed.plan, seen)
+        if plan.settings != signed.plan.settings:
+            with blaming(source):
+                check_traffic(floor, plan.settings)
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
-        terms = Terms.of(signed, floor) if plan.settings.has_scanners else None
+        terms = Terms.of(replace(signed, plan=plan), floor) if plan.settings.has_scanners else None
         by_node = plan.capabilities(), plan.headings_deg(), plan.load_positions()
-        return cls(signed, floor, robots, strategy, configs, *by_node, terms)
+        return cls(signed, floor, plan.settings.equipment, robots, strategy, configs, *by_node, terms)
 
 
-def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
+def unpack_alone(
+    signed: SignedPlan, earlier: UnpackedPlan | None, source: Path, seen: Real = Real.NOTHING
+) -> UnpackedPlan:
     """For a node that has its process to itself. What the earlier plan's floor has worked out is kept."""
     if earlier and earlier.signed.plan.floor_key() == signed.plan.floor_key():
         floor = earlier.floor
@@ -102,7 +115,7 @@ def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path)
             floor.take_tables_of(earlier.floor)
     with blaming(source, "strategy"):
         strategy = strategy_named(signed.plan.settings.strategy)
-    return UnpackedPlan.of(signed, floor, strategy, source)
+    return UnpackedPlan.of(signed, floor, strategy, source, seen)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -183,7 +196,9 @@ class Assembly:
         self.exchange.use_radio(radio)
         beacons = self._beacons_on(radio)
         kind = ChassisVehicle
-        if beacons:
+        if beacons and context.hardware.is_stand_in:
+            kind = BodilessVehicle
+        elif beacons:
             with blaming(computer.plan_path, "equipment.scanner"):
                 kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, Pilot(context, beacons))
         vehicle = kind(
@@ -201,8 +216,9 @@ class Assembly:
             return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
         node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
         node.run_lights_by(beacons.clock)
-        assert isinstance(vehicle, PilotedVehicle)
-        node.beacons, beacons.on_answer = beacons, vehicle.on_answer
+        assert isinstance(vehicle, PilotedVehicle | BodilessVehicle)
+        node.beacons = beacons
+        vehicle.listen_to(beacons)
         return node, vehicle
 
     def induct(
@@ -272,16 +288,22 @@ class Assembly:
         return self._beacons
 
     def _traffic(self) -> tuple[Terms, bytes]:
-        """The terms and the key. A node restarts if a plan gives its site scanners, or takes them away."""
+        """The terms and the key. A node restarts if a plan gives its site scanners, or takes them away.
+
+        A plan that was signed without traffic control has no key for eject stations. Those then use one that
+        nobody else has, so they believe no beacon and serve traffic only over the wire."""
         assert self._unpacked.terms is not None
-        return self._unpacked.terms, self._own_keyring.traffic_key()
+        return self._unpacked.terms, self._own_keyring.traffic_key() or self._computer.random.randbytes(16)
 
     def _adopt(self, fetched: SignedPlan) -> NodeKeyring:
         computer, me = self._computer, self.context.me
         with blaming(computer.plan_path):
             keep_successor(me, computer.disk, self.signed, fetched)
         keyring = self._keyring(me, fetched.plan)
-        self._unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
+        unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
+        if (unpacked.terms is None) != (self._unpacked.terms is None):
+            raise PlanChanged(fetched)
+        self._unpacked = unpacked
         in_use = (self.robot_config, self.induct_config, self.eject_config)
         for config, new in zip(in_use, self._unpacked.configs, strict=True):
             _overwrite(config, new)
@@ -302,7 +324,7 @@ class Assembly:
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.load_positions = self._unpacked.load_positions
-        context.handling_s, context.equipment = settings.handling_s, settings.equipment
+        context.handling_s, context.equipment = settings.handling_s, self._unpacked.equipment
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
         self._own_keyring = keyring

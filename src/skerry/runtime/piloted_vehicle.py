@@ -4,11 +4,15 @@ To `ChassisVehicle` the pair looks like a chassis with holds, so lifts, holds an
 """
 
 from collections.abc import Sequence
+from math import inf
 
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
 from skerry.floors.routes import route as shortest_route
+from skerry.grants.beacons import Beacons
+from skerry.grants.holder import Holder
+from skerry.grants.messages import Call, ThisPlan
 from skerry.model.errors import BadInput
 from skerry.model.orders import Progress
 from skerry.model.ports import NodeContext, Route, VehicleState
@@ -17,13 +21,16 @@ from skerry.robot.pilot import Pilot
 from skerry.transfer import ChassisVehicle
 from skerry.transfer.hardware import Aim, Chassis, FaultFinder, Lift, OrderTaker, Pose
 
+_BEACON_S = 1.0
+
 
 class PilotedChassis:
     def __init__(self, context: NodeContext, chassis: Chassis, pilot: Pilot) -> None:
         if not isinstance(chassis, OrderTaker):
             raise BadInput(
                 "this robot's driver can't release a base with speed limits, so nothing would keep its "
-                "vehicle from others. Give it another driver, or take this table out of the plan"
+                "vehicle from others. Give it another driver. If the vehicles steer round each other, "
+                "take this table out of the plan, and set equipment.steers_round"
             )
         self.pilot = pilot
         self._context, self._chassis = context, chassis
@@ -86,8 +93,10 @@ class PilotedChassis:
 
 
 class PilotedVehicle(ChassisVehicle):
-    def on_answer(self) -> None:
-        """A station has answered the pilot."""
+    def listen_to(self, beacons: Beacons) -> None:
+        beacons.on_answer = self._on_answer
+
+    def _on_answer(self) -> None:
         assert isinstance(self._chassis, PilotedChassis)
         if self._chassis.pilot.awaits_an_answer:
             self.wake()
@@ -97,4 +106,31 @@ class PilotedVehicle(ChassisVehicle):
         assert isinstance(self._chassis, PilotedChassis)
         if (due := self._chassis.pilot.due) > now:  # or else the pilot was not asked, and will be
             self.due_at = min(self.due_at, due)
+        return states
+
+
+class BodilessVehicle(ChassisVehicle):
+    """A stand-in on a site with traffic control. It has no body to keep from others and takes no grant,
+    but a plan that crawls waits until every robot has answered its roll call."""
+
+    def listen_to(self, beacons: Beacons) -> None:
+        self._beacons, self._plan = beacons, beacons.terms.plan
+        self._holder = Holder(self._context.me, self._plan, self._context.random)
+        self._holder.on_progress(self._holder.order_id, 0)
+        self._speaks_at = -inf
+
+    def step(self, now: float) -> Sequence[VehicleState]:
+        states, holder, beacons = super().step(now), self._holder, self._beacons
+        if self._plan != beacons.terms.plan:
+            self._plan = beacons.terms.plan
+            holder.on_plan(self._plan)
+        for answer in beacons.take_answers():
+            if isinstance(answer, Call):
+                holder.on_call(answer)
+            elif isinstance(answer, ThisPlan):
+                holder.on_this_plan(answer)
+        if now >= self._speaks_at:
+            self._speaks_at = now + _BEACON_S
+            beacons.send(b"", holder.take_report(), now)
+        self.due_at = min(self.due_at, self._speaks_at)
         return states
