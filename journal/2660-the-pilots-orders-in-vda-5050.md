@@ -40,7 +40,7 @@ Without a pilot, the grid had 70 stops a minute with `[equipment.traffic]`.
 
 **Following caused nearly all stops.** The pilot released a cell as soon as the vehicle ahead had been told to leave it, although that one might be creeping. In a run of two minutes that gave 165 stops. With `warning_field = false` it now waits until the cell has left the other's base, and the same run had one. The last of its 26 parcels came about 5 s later.
 
-**The racetrack is too slow, so traffic control is not yet the default.** The straight lane creeps for a metre through the junction at x=22, y=26, and passes one vehicle in about 10 s. Robots also left a jam about 70 times in four minutes, and four carried a parcel for over five minutes without being held. They may take that queue for a jam, and drive another lap; this was not traced.
+**The racetrack was too slow.** The straight lane creeps for a metre through the junction at x=22, y=26, and passes one vehicle in about 10 s. Robots also left a jam about 70 times in four minutes, and four carried a parcel for over five minutes without being held. They may take that queue for a jam, and drive another lap; this was not traced.
 
 **A vehicle that ignores `theta` stalls on tracks.** The rig's vehicles did so at first. The pilot asks for a turn in parts, and waits to see each made. The driver now names that cause.
 

@@ -169,6 +169,8 @@ class Site:
             + f"\n[robot]\neject_patience_s = {self.rules['give_up_s']}\n",
         )
         self.edit("handling_s = 3.0", "handling_s = 1.0")
+        if vehicles:
+            self.edit(r"\[robot\]", "[equipment]\nsteers_round = true\n\n[robot]")
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
