@@ -14,10 +14,15 @@ So two kinds of site stay unsafe if only that command turns it on: one that an e
 | A real vehicle gets no work until the plan has the tables. | It is safe, but stops a site for a step that has only one sensible outcome. |
 | **Both commands add the tables, and a node adds the same to a plan that lacks them.** | Chosen. |
 
-Nodes derive the same lanes, main axes and owners as the explicit plan would give, so the later apply needs no crawl unless it also changes the data sheet or the floor.
+Nodes derive the same lanes, main axes and owners as the explicit plan would give, so robots that have the later plan and robots that don't yet can share the floor.
 A station that has not found the real vehicles runs without traffic control. It then confirms no plan and grants nothing, which costs only speed.
 
 Such a plan has no traffic key for eject stations. Wrapping one for them in every plan would have changed the radio's key whenever a chute is removed, on every site. They use a random key instead, and still keep rolls, since the wire has keys of its own.
+
+## Other drivers
+
+The first version applied the default to every real vehicle. A driver of the user's own that is only told a goal was then refused at its start, although nothing could be gained: it finds its own way, and takes no speed limits.
+So the default follows `Driver.takes_orders`. Such a driver is still refused on a floor that it would share with vehicles under traffic control.
 
 ## Stand-ins
 
@@ -27,4 +32,4 @@ A pilot for stand-ins was not built: they all start on a few cells, and would wa
 ## What is left
 
 The default data sheet is a guess. A factsheet that contradicts it gets the vehicle refused, but a vehicle with no factsheet is taken to fit.
-If the plan doesn't declare its real vehicles, and the apply that turns traffic control on also changes the floor, no crawl separates the two plans.
+If the apply that turns traffic control on also changes the floor, no crawl separates the two plans.

@@ -39,15 +39,10 @@ def assembled(site, name):
 
 
 @pytest.mark.parametrize("name", ["robot-0", "induct-0", "eject-0"])
-@pytest.mark.parametrize("shown_by", ["the files", "the plan"])
-def test_a_node_adds_the_traffic_control_that_its_plan_lacks(tmp_path, name, shown_by):
+def test_a_node_adds_the_traffic_control_that_its_plan_lacks(tmp_path, name):
     """An earlier release signed such plans, and so does an operator who names the vehicles afterwards."""
     with bench(tmp_path, inducts=1, robots=2) as site:
-        if shown_by == "the files":
-            use_a_vehicle(site, 9, "robot-0")
-        else:
-            with site.editing("site") as config:
-                config["equipment"] = {"real": "vehicles"}
+        use_a_vehicle(site, 9, "robot-0")
         assembly = assembled(site, name)
         assert not assembly.signed.plan.settings.has_scanners
         assert assembly.context.equipment.is_solid
@@ -57,14 +52,6 @@ def test_a_node_adds_the_traffic_control_that_its_plan_lacks(tmp_path, name, sho
 def test_a_trial_has_no_traffic_control(tmp_path):
     with bench(tmp_path, inducts=1, robots=2) as site:
         assert not assembled(site, "robot-0").context.equipment.is_solid
-
-
-def test_another_data_sheet_than_the_nodes_have_assumed_begins_with_a_crawl(tmp_path):
-    with bench(tmp_path, inducts=1, robots=2) as site:
-        for equipment in ({"real": "vehicles"}, {"traffic": {}, "scanner": {"body_m": 0.6}}):
-            with site.editing("site") as config:
-                config["equipment"] = {"real": "vehicles", **equipment}
-        assert SiteFolder(site.folder).plan().plan.crawls
 
 
 @pytest.mark.full

@@ -39,7 +39,7 @@ from skerry.runtime.config_files import (
     blaming,
     read_file,
 )
-from skerry.runtime.drivers.declared import PORTS, real_among, real_by, real_kinds
+from skerry.runtime.drivers.declared import PORTS, any_takes_orders, real_among, real_by, real_kinds
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.whole_file import write_file
 
@@ -132,14 +132,14 @@ def write_nodes(
 
 def _equipment(nodes: Mapping[NodeId, NewNode], belt: str, steers_round: bool) -> dict[str, object]:
     """The first plan declares real hardware, so that no station ever takes the site for a trial."""
-    named = (
+    named = [
         (port, new.own[port]["kind"]) for new in nodes.values() for port in PORTS.values() if port in new.own
-    )
+    ]
     table: dict[str, object] = {"real": real.name.lower()} if (real := real_by(real_among(named))) else {}
     table |= {} if belt == "any" else {"belt": belt}
     table |= {"steers_round": True} if steers_round else {}
-    written = convert(table, Equipment)
-    return table | traffic_tables(written, written.for_fleet_of(sum(kind_of(n) is Kind.ROBOT for n in nodes)))
+    written, robots = convert(table, Equipment), sum(kind_of(node) is Kind.ROBOT for node in nodes)
+    return table | (traffic_tables(written, written.for_fleet_of(robots)) if any_takes_orders(named) else {})
 
 
 def traffic_tables(written: Equipment, planned: Equipment) -> dict[str, object]:

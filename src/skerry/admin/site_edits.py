@@ -30,7 +30,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
 from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import SiteFile, read_file
-from skerry.runtime.drivers.declared import real_by, real_kinds
+from skerry.runtime.drivers.declared import any_takes_orders, named_in, real_among, real_by
 from skerry.site_plan import Draft, MemberStatus, SignedPlan, SitePlan
 from skerry.whole_file import write_file
 
@@ -110,11 +110,12 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> No
 def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
     """The draft also declares the real hardware that the nodes' own files name, and has the traffic control
     that real vehicles need."""
-    real, settings = real_by(real_kinds(folder.path, folder.plan().site)), draft.settings
-    equipment = settings.equipment
+    named, settings = named_in(folder.path, folder.plan().site, "*.toml"), draft.settings
+    real, equipment = real_by(real_among(named)), settings.equipment
     if real > equipment.declared:
         equipment = replace(equipment, real="vehicles" if real is Real.VEHICLES else "stations")
-    equipment = equipment.for_fleet_of(sum(kind_of(node) is Kind.ROBOT for node in draft.nodes))
+    if any_takes_orders(named):
+        equipment = equipment.for_fleet_of(sum(kind_of(node) is Kind.ROBOT for node in draft.nodes))
     return draft._replace(settings=replace(settings, equipment=equipment))
 
 

@@ -85,10 +85,10 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # Turn it on only if they steer round each other by themselves.
     steers_round: bool | UnsetType = UNSET
 
-    def for_fleet_of(self, robots: int, seen: Real = Real.NOTHING) -> Self:
-        """With traffic control, if vehicles that are declared or `seen` to be real share the floor and need
-        it. A data sheet that is left out promises no warning field."""
-        if Real.VEHICLES not in (self.declared, seen) or robots < 2 or self.steers_round is True:
+    def for_fleet_of(self, robots: int) -> Self:
+        """For real vehicles that take orders: with traffic control, if they share the floor and need it. A
+        data sheet that is left out promises no warning field."""
+        if robots < 2 or self.steers_round is True:
             return self
         traffic = TrafficSettings() if self.traffic is UNSET else self.traffic
         scanner = ScannerSettings(warning_field=False) if self.scanner is UNSET else self.scanner

@@ -37,7 +37,6 @@ from skerry.model.ports import (
     Recorder,
     WallClock,
 )
-from skerry.model.real_hardware import Real
 from skerry.model.strategy import Auctioneer, Bidder, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
@@ -88,10 +87,10 @@ class UnpackedPlan:
 
     @classmethod
     def of(
-        cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path, seen: Real = Real.NOTHING
+        cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path, *, takes_orders: bool = False
     ) -> "UnpackedPlan":
-        """`seen` is the real hardware that the files on the node's computer name."""
-        plan = with_traffic_control(signed.plan, seen)
+        """`takes_orders` says that a file on the node's computer names a vehicle that takes orders."""
+        plan = with_traffic_control(signed.plan) if takes_orders else signed.plan
         if plan.settings != signed.plan.settings:
             with blaming(source):
                 check_traffic(floor, plan.settings)
@@ -103,7 +102,7 @@ class UnpackedPlan:
 
 
 def unpack_alone(
-    signed: SignedPlan, earlier: UnpackedPlan | None, source: Path, seen: Real = Real.NOTHING
+    signed: SignedPlan, earlier: UnpackedPlan | None, source: Path, *, takes_orders: bool = False
 ) -> UnpackedPlan:
     """For a node that has its process to itself. What the earlier plan's floor has worked out is kept."""
     if earlier and earlier.signed.plan.floor_key() == signed.plan.floor_key():
@@ -115,7 +114,7 @@ def unpack_alone(
             floor.take_tables_of(earlier.floor)
     with blaming(source, "strategy"):
         strategy = strategy_named(signed.plan.settings.strategy)
-    return UnpackedPlan.of(signed, floor, strategy, source, seen)
+    return UnpackedPlan.of(signed, floor, strategy, source, takes_orders=takes_orders)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

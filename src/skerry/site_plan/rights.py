@@ -13,7 +13,6 @@ from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import Crossings, derive_crossings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, is_mirror
-from skerry.model.real_hardware import Real
 from skerry.model.safe_speeds import SafeSpeeds
 from skerry.site_plan.signed_plan import OWNERS_REACH_M, Settings, SitePlan
 
@@ -50,17 +49,16 @@ def check_traffic(floor: Floor, settings: Settings) -> None:
         raise BadInput("equipment.scanner: expected [equipment.traffic] too, or nothing keeps vehicles apart")
 
 
-def with_traffic_control(plan: SitePlan, seen: Real = Real.NOTHING) -> SitePlan:
-    """The plan as a node runs it, if that node has `seen` this hardware. A plan that was signed before the
-    vehicles became real has no traffic control, and each node then adds what `skerry plan apply` would."""
-    equipment = plan.settings.equipment.for_fleet_of(len(plan.existing(Kind.ROBOT)), seen)
+def with_traffic_control(plan: SitePlan) -> SitePlan:
+    """For a node that finds real vehicles, although its plan was signed without them. The node adds what
+    `skerry plan apply` would."""
+    equipment = plan.settings.equipment.for_fleet_of(len(plan.existing(Kind.ROBOT)))
     return replace(plan, settings=replace(plan.settings, equipment=equipment))
 
 
 def changes_rights(old: SitePlan, new: SitePlan) -> bool:
     """Whether a robot on the new plan could have a right that is a rival of one on the old plan. It
     compares what the rights follow from, and so errs on the safe side."""
-    old = with_traffic_control(old)
     if not (old.settings.has_scanners and new.settings.has_scanners):
         return False  # one of them gives no rights, and promises nothing about contacts
 

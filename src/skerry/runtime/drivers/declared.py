@@ -27,7 +27,12 @@ class _NodeFile(Struct):
 
 
 def real_kinds(folder: Path, site_id: str, pattern: str = "*.toml") -> dict[Port, str]:
-    """One real driver's name for each port that has any. A file that can't be read is left out."""
+    """One real driver's name for each port that has any."""
+    return real_among(named_in(folder, site_id, pattern))
+
+
+def named_in(folder: Path, site_id: str, pattern: str) -> list[tuple[Port, str]]:
+    """The driver of each node that handles parcels. A file that can't be read is left out."""
     named = []
     for path in sorted(folder.glob(pattern)):
         if port := PORTS.get(path.name.partition("-")[0]):
@@ -35,7 +40,16 @@ def real_kinds(folder: Path, site_id: str, pattern: str = "*.toml") -> dict[Port
                 node = read_file(path, _NodeFile)
                 if node.site_id == site_id and (table := getattr(node, port)):
                     named.append((port, table.kind))
-    return real_among(named)
+    return named
+
+
+def any_takes_orders(named: Iterable[tuple[Port, str]]) -> bool:
+    """Whether a vehicle leaves it to Skerry to keep it from others. Any other finds its own way."""
+    for port, kind in dict.fromkeys(named):
+        with suppress(BadInput):
+            if port is Port.VEHICLE and load_driver(port, kind).takes_orders:
+                return True
+    return False
 
 
 def real_among(named: Iterable[tuple[Port, str]]) -> dict[Port, str]:

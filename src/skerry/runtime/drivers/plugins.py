@@ -59,6 +59,7 @@ class Driver(Generic[_S]):
     settings: type[_S]  # the rest of the port's table
     open: Callable[[_S, Place], object]
     is_stand_in: bool = False  # it is a vehicle's, and moves nothing; a belt's or a chute's is always real
+    takes_orders: bool = False  # it is a vehicle's, and an `OrderTaker`, so a fleet gets traffic control
 
 
 @dataclass(frozen=True, slots=True)

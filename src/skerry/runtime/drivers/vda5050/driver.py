@@ -12,4 +12,4 @@ def _open(vehicle: Vda5050, place: Place) -> object:
     return closing(connect(place.context, vehicle, place.wake, place.deck_file, may_move=place.may_move))
 
 
-DRIVER = Driver(Vda5050, _open)
+DRIVER = Driver(Vda5050, _open, takes_orders=True)
