@@ -3,7 +3,7 @@
 import logging
 import re
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from random import Random
 from typing import Annotated, Literal, get_args
@@ -279,9 +279,14 @@ def read_scenario(path: Path, seed: int | None = None) -> Scenario:
 
 def parse_scenario(text: str, source: str = "scenario") -> Scenario:
     try:
-        scenario = msgspec.convert(tomllib.loads(text), Scenario)
+        return scenario_of(tomllib.loads(text), source)
     except tomllib.TOMLDecodeError as error:
         raise BadInput(f"{source}: expected TOML: {error}") from None
+
+
+def scenario_of(tables: Mapping[str, object], source: str) -> Scenario:
+    try:
+        scenario = msgspec.convert(tables, Scenario)
     except msgspec.ValidationError as error:
         raise BadInput(f"{source}: {_explain(str(error))}") from None
     for key, expected in _contradictions(scenario):

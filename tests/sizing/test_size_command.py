@@ -1,0 +1,50 @@
+"""`skerry size`, as a user runs it."""
+
+import re
+import subprocess
+import sys
+from xml.etree import ElementTree
+
+import pytest
+from click.testing import CliRunner
+
+from skerry.model.errors import BadInput
+from skerry_testbed.cli.size import size
+
+SHED = "type octile\nheight 4\nwidth 12\nmap\nE..........E\n............\n............\nS....S.....S\n"
+
+
+@pytest.mark.parametrize(
+    ("words", "complaint"),
+    [
+        ("small.map --per-hour nan", "--per-hour nan: expected from 1"),
+        ("small.map --per-hour 600 --wait 0", "--wait 0: expected from 0.1"),
+        ("small.map --per-hour 100000", "no fleet is enough, since the .* berths load at most"),
+        ("small.map --per-hour 600 --load-positions 5", "fleet.load_positions: expected"),
+        ("small.map --per-hour 600 --battery 3600 600", "has no chargers"),
+        ("small.map --per-hour 600 --plot /no/such/folder/size.svg", "--plot .* can be written"),
+        ("no-such.map --per-hour 600", "no-such.map"),
+        ("small --per-hour 600 --speed-m-s 2", "--speed-m-s: the scenario says that"),
+    ],
+)
+def test_bad_input_is_refused_before_anything_is_simulated(words, complaint):
+    result = CliRunner().invoke(size, words.split())
+    assert isinstance(result.exception, BadInput)
+    assert re.search(complaint, str(result.exception))
+    assert "Simulating" not in result.output
+
+
+@pytest.mark.full
+def test_it_names_the_smallest_fleet_that_held_and_draws_the_curve(tmp_path):
+    (tmp_path / "shed.map").write_text(SHED)
+    words = "size shed.map --per-hour 1200 --parcels 100 --vehicle ghost --jobs 2"
+    done = subprocess.run(
+        [sys.executable, "-m", "skerry", *words.split()], cwd=tmp_path, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stderr
+    answer = int(re.search(r"The smallest fleet .* is (\d+)\.", done.stdout)[1])
+    rows = {int(row.split()[0]): row for row in re.findall(r"^ +\d+ .*", done.stdout, re.MULTILINE)}
+    assert rows[answer].endswith("3  enough")
+    assert "enough" not in rows[answer - 1]
+    assert answer > 1200 * 2 * 3 / 3600  # the lifts alone keep so many busy
+    assert ElementTree.parse(tmp_path / "size.svg").getroot().tag.endswith("svg")
