@@ -11,7 +11,7 @@ from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import (
-    BUNDLE_MAX,
+    TRIP_MAX,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
@@ -78,7 +78,7 @@ rows = st.builds(
     was_unseen=st.booleans(),
     evidence=st.sampled_from(Evidence),
     hold=st.binary(max_size=1),
-    bundle=small,
+    trip=small,
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
@@ -134,7 +134,7 @@ def test_the_largest_messages_fit() -> None:
             (node,) * INCARNATIONS_MAX, (PermitOwner(big, node, count),) * INCARNATIONS_MAX
         ),
         permit_round=count,
-        bundle=BUNDLE_MAX,
+        trip=TRIP_MAX,
     )
     undelivered = replace(row, votes=(), proposed=replace(route, requires=()))
     assert len(msgpack.encode(undelivered)) < len(msgpack.encode(row)) <= _ROW_BYTES_A_MESSAGE

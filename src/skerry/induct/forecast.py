@@ -15,9 +15,9 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.floors.tours import Tours
-from skerry.induct.bundle_index import BundleIndex
 from skerry.induct.chutes.choice import tour_from
 from skerry.induct.chutes.states import ChuteStates
+from skerry.induct.companions import Companions
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.slack import USUAL_M_S, trip
@@ -44,7 +44,7 @@ class Forecast:
         config: InductConfig,
         owner: NodeId,
         chutes: ChuteStates,
-        bundles: BundleIndex,
+        companions: Companions,
         handover: HandoverControl | None,
         now: float,
     ) -> None:
@@ -52,7 +52,7 @@ class Forecast:
         self._config = config
         self._owner = owner
         self._chutes = chutes
-        self._bundles = bundles
+        self._companions = companions
         self._handover = handover
         self._now, self._wall = now, context.wall()
 
@@ -92,11 +92,11 @@ class Forecast:
         return max(picked_up_at + trip_s - handling_s, wall + handling_s)
 
     def _tour(self, row: Row) -> list[Row]:
-        """The parcels of its bundle: the delivered ones, and then the open ones in the order of their stops.
+        """The parcels of its trip: the delivered ones, and then the open ones in the order of their stops.
 
         That order is not stored. It is worked out again, as the belt's station did for these chutes.
         """
-        context, rows = self._context, {one.task: one for one in (row, *self._bundles.companions(row))}
+        context, rows = self._context, {one.task: one for one in (row, *self._companions.of(row))}
         if len(rows) == 1 or not context.floor.has(self._owner):
             return []
         choices = [(one, [one.eject]) for one in sorted(rows.values(), key=attrgetter("serial"))]
@@ -123,7 +123,7 @@ class Forecast:
     def _left_at(self, row: Row) -> float:
         """When its carrier's last loading ended, or will."""
         loading_ends_at = self._wall + self._context.handling_s
-        rows = (row, *self._bundles.companions(row))
+        rows = (row, *self._companions.of(row))
         return max(one.times.picked_up_at if one.picked or not one.open else loading_ends_at for one in rows)
 
     def _tours(self, row: Row) -> Tours:

@@ -7,6 +7,7 @@ with no turns and no traffic would end after the cutoff. Cutoffs are read by the
 from math import inf
 from typing import NamedTuple
 
+from skerry.model.ledger_rows import Row
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import NodeContext
 
@@ -23,6 +24,13 @@ class Trip(NamedTuple):
     def slack_s(self, cutoff: float | None, wall: float) -> float:
         """Infinite for a parcel that has no cutoff or is too late, since neither gains by going first."""
         return inf if cutoff is None or cutoff - wall < self.least_s else cutoff - wall - self.expected_s
+
+
+def slack_s(context: NodeContext, row: Row, speed_m_s: float, wall: float) -> float:
+    """Of a parcel that is at this station's belt."""
+    if row.terms.cutoff is None or not (context.floor.has(row.eject) and context.floor.has(context.me)):
+        return inf
+    return trip(context, context.me, row.eject, speed_m_s).slack_s(row.terms.cutoff, wall)
 
 
 def trip(context: NodeContext, origin: NodeId, chute: NodeId, speed_m_s: float) -> Trip:

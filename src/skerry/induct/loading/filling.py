@@ -1,6 +1,6 @@
 """Fills the robots that have several load positions, and sends them off.
 
-The parcels that a robot is given in one stay in a berth are its *bundle*. A robot that has room waits for
+The parcels that a robot is given in one stay in a berth make one *trip*. A robot that has room waits for
 another parcel, which is its *dwell*. With each parcel after the first, the station plans the robot's tour
 anew (`floors/tours.py`), and writes each parcel's chute into its row.
 
@@ -17,9 +17,9 @@ from skerry.induct.config import InductConfig
 from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
-from skerry.induct.slack import trip
+from skerry.induct.slack import slack_s
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import BUNDLE_MAX, Row
+from skerry.model.ledger_rows import TRIP_MAX, Row
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Belt, NodeContext
 
@@ -27,7 +27,7 @@ _SETTLE_S = 4.0  # for a loading to be ordered or confirmed, and for an outdated
 
 
 @dataclass(slots=True)
-class _Bundle:
+class _Trip:
     number: int
     tasks: tuple[str, ...]  # with those whose loadings have been called off since
     picked_at: float = -inf  # the last of them
@@ -52,24 +52,24 @@ class Filling:
         self._in_doubt = loadings.in_doubt
         self._chutes = chutes
         self._config = config
-        self._bundles: dict[NodeId, _Bundle] = {}  # the latest of each robot that has several positions
+        self._trips: dict[NodeId, _Trip] = {}  # the latest of each robot that has several positions
 
     def on_ordered(self, award: Award) -> int:
-        """Returns the number of the parcel's bundle."""
+        """Returns the number of the parcel's trip."""
         if self._context.positions_of(award.robot) == 1:
             return 0
-        if award.aboard and (bundle := self._bundles.get(award.robot)):
-            bundle.tasks = (*(row.task for row in self._given_to(award.robot)), award.task)
+        if award.aboard and (trip := self._trips.get(award.robot)):
+            trip.tasks = (*(row.task for row in self._given_to(award.robot)), award.task)
         else:
-            number = self._ledger.rows[award.task].serial % BUNDLE_MAX + 1
-            bundle = self._bundles[award.robot] = _Bundle(number, (award.task,))
-        return bundle.number
+            number = self._ledger.rows[award.task].serial % TRIP_MAX + 1
+            trip = self._trips[award.robot] = _Trip(number, (award.task,))
+        return trip.number
 
     def on_lifting(self, loading: Loading) -> None:
         """The robot is still in its berth, so it will hear of this tour before it leaves."""
         rows = self._given_to(loading.robot)
         if len(rows) > 1 and rows[-1].task == loading.task:
-            self._bundles[loading.robot].tour = tour = self._chutes.plan_tour(rows, loading.speed_m_s)
+            self._trips[loading.robot].tour = tour = self._chutes.plan_tour(rows, loading.speed_m_s)
             chutes = dict(tour)
             for row in rows:
                 if not row.route.is_late and chutes.get(row.task, row.eject) != row.eject:
@@ -77,18 +77,18 @@ class Filling:
                     self._ledger.write(row.bound_for(chutes[row.task]))
 
     def on_pickup(self, loading: Loading, now: float) -> None:
-        if (bundle := self._bundles.get(loading.robot)) and loading.task in bundle.tasks:
-            bundle.picked_at = now
+        if (trip := self._trips.get(loading.robot)) and loading.task in trip.tasks:
+            trip.picked_at = now
 
     def tour_with(self, task: str, robot: NodeId) -> tuple[Stop, ...]:
-        tour = bundle.tour if (bundle := self._bundles.get(robot)) else ()
+        tour = trip.tour if (trip := self._trips.get(robot)) else ()
         return tour if task in dict(tour) else ()
 
     def may_load(self, robot: NodeId, now: float) -> bool:
         """For a robot in a berth."""
-        aboard, bundle = self._berths.robots[robot].aboard, self._bundles.get(robot)
+        aboard, trip = self._berths.robots[robot].aboard, self._trips.get(robot)
         if not aboard:  # it may have said so before its last pick
-            return not (bundle and now < bundle.picked_at + _SETTLE_S and self._given_to(robot))
+            return not (trip and now < trip.picked_at + _SETTLE_S and self._given_to(robot))
         rows = self._given_to(robot)
         return len(rows) == aboard and all(row.picked for row in rows) and self._may_add_to(robot, rows)
 
@@ -104,7 +104,7 @@ class Filling:
             return True
         is_hurried = any(row.level or self._slack_s(row) < self._config.urgent_s for row in rows)
         dwell_s = max(0.0 if is_hurried else self._config.dwell_s, _SETTLE_S if has_a_parcel else 0.0)
-        return now >= self._bundles[robot].picked_at + dwell_s
+        return now >= self._trips[robot].picked_at + dwell_s
 
     def _may_add_to(self, robot: NodeId, rows: list[Row]) -> bool:
         """A parcel that is nearly out of time can't afford to be second."""
@@ -113,13 +113,10 @@ class Filling:
         return not any(row.needs_a_sensor or self._slack_s(row) < self._config.urgent_s / 2 for row in rows)
 
     def _given_to(self, robot: NodeId) -> list[Row]:
-        """The open tasks of its latest bundle."""
-        tasks = bundle.tasks if (bundle := self._bundles.get(robot)) else ()
+        """The open tasks of its latest trip."""
+        tasks = trip.tasks if (trip := self._trips.get(robot)) else ()
         rows = filter(None, map(self._ledger.rows.get, tasks))
         return [row for row in rows if row.carrier == robot and row.open]
 
     def _slack_s(self, row: Row) -> float:
-        context = self._context
-        if row.terms.cutoff is None or not context.floor.has(row.eject):
-            return inf
-        return trip(context, context.me, row.eject, row.speed_m_s).slack_s(row.terms.cutoff, context.wall())
+        return slack_s(self._context, row, row.speed_m_s, self._context.wall())

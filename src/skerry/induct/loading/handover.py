@@ -366,8 +366,8 @@ class HandoverControl:
                 self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._berths.on_ordered(award, now)
-        bundle = self._filling.on_ordered(award)
-        loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, bundle, now)
+        trip = self._filling.on_ordered(award)
+        loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, trip, now)
         # With mirrors, a lying robot is likelier than an old row.
         if loading.stage is Stage.BOUND and not self._ledger.peers:
             self._forgotten.add(task)

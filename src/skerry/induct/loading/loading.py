@@ -80,7 +80,7 @@ class Loading:
     stage: Stage
     asked_at: float
     rank_s: float = inf  # the parcel's, when it was on offer
-    bundle: int = 0  # for its row
+    trip: int = 0  # for its row
     waited_s: float = 0.0  # for the vehicle's word
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it

@@ -57,7 +57,7 @@ class Loadings:
         if self._drains.has_caught_up and not self._ledger.in_touch:
             self._cut_off_at = now
 
-    def begin(self, award: Award, parcel: Parcel, rank_s: float, bundle: int, now: float) -> Loading:
+    def begin(self, award: Award, parcel: Parcel, rank_s: float, trip: int, now: float) -> Loading:
         """The belt has just accepted the order."""
         held = (other for other in self.in_doubt.values() if other.stage is Stage.HELD)
         assert not any(held), "one loading at a time can be called off"
@@ -68,7 +68,7 @@ class Loadings:
             doublings = min(max(self._ledger.rows[award.task].call_offs - parcel.absences, 0), _DOUBLINGS_MAX)
             loading.call_off_at = now + _COMMIT_S * 2**doublings
             loading.check_at = now if now < self._cut_off_at + _NEWS_S else now + _COMMIT_S
-        loading.bundle = bundle
+        loading.trip = trip
         self._add(loading)
         self._latest = loading, self._ledger.rows[award.task].call_offs
         return loading
@@ -103,7 +103,7 @@ class Loadings:
             self._free_of_its_carrier(row)
 
     def _free_of_its_carrier(self, row: Row) -> None:
-        freed = replace(row, carrier=NOBODY, speed_m_s=0.0, hold=b"", bundle=0)
+        freed = replace(row, carrier=NOBODY, speed_m_s=0.0, hold=b"", trip=0)
         self._ledger.write(replace(freed, call_offs=row.call_offs + 1))
 
     def on_change(self, row: Row) -> None:
@@ -226,7 +226,7 @@ class Loadings:
         elif row.carrier == NOBODY:
             # The station may die in the pick, and lose all that it has.
             row = replace(row, was_unseen=self._belt.has_a_sensor(), hold=self._belt.hold_of(task))
-            row = replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s, bundle=loading.bundle)
+            row = replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s, trip=loading.trip)
             self._ledger.write(row)
         elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
             if committed.carrier != loading.robot:

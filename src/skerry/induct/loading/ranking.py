@@ -13,10 +13,10 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from math import inf
 
+from skerry.induct import slack
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.pace import Pace
 from skerry.induct.loading.parcel import Parcel
-from skerry.induct.slack import trip
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.ports import NodeContext
@@ -123,10 +123,7 @@ class Ranking:
         return new_ranks
 
     def _slack_s(self, row: Row, wall: float) -> float:
-        context = self._context
-        if row.terms.cutoff is None or not (context.floor.has(row.eject) and context.floor.has(context.me)):
-            return inf
-        return trip(context, context.me, row.eject, self._pace.speed_m_s).slack_s(row.terms.cutoff, wall)
+        return slack.slack_s(self._context, row, self._pace.speed_m_s, wall)
 
     def _spread(self, rank_s: float) -> float:
         """Stretches time so that no two recalled parcels are tied, since the clock may have been wrong.

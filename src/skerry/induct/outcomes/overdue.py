@@ -38,8 +38,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.induct.bundle_index import BundleIndex
 from skerry.induct.chutes.states import ChuteStates
+from skerry.induct.companions import Companions
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_leases import SUMMED_PATIENCES, CarrierLeases
@@ -91,7 +91,7 @@ class OverdueTracker:
         inherited: InheritedWaits,
         chutes: ChuteStates,
         recall: PermitRecall,
-        bundles: BundleIndex,
+        companions: Companions,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -109,7 +109,7 @@ class OverdueTracker:
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask, ledger.once_synced)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
-        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends, bundles)
+        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends, companions)
         self._trips, self._timers = self._leases.trips, self._leases.timers
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 

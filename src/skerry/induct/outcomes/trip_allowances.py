@@ -70,7 +70,7 @@ class TripAllowances:
         """What the other parcels aboard may add to its trip. Its carrier may take them first, in any order,
         and may wait at a silent chute for as long as it does before it asks the way."""
         floor, context = self._context.floor, self._context
-        if not (row.bundle and floor.has(row.eject)) or self.has_lost_its_carrier(row):
+        if not (row.trip and floor.has(row.eject)) or self.has_lost_its_carrier(row):
             return 0.0
         has_room = start == self._ledger.owner and len(companions) + 1 < context.positions_of(row.carrier)
         start = start if floor.has(start) else row.eject

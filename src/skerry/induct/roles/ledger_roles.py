@@ -17,9 +17,9 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.floors.floor import Floor
-from skerry.induct.bundle_index import BundleIndex
 from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
+from skerry.induct.companions import Companions
 from skerry.induct.config import InductConfig
 from skerry.induct.forecast import Forecast, Outlook
 from skerry.induct.loading.belt_list import unaccounted_for
@@ -107,7 +107,7 @@ class HeldLedger:
         self._handover = own_parts[0] if own_parts else None
         self._auctioneer = own_parts[1] if own_parts else None
         self.ledger = ledger
-        self.bundles = BundleIndex(ledger)
+        self.companions = Companions(ledger)
         self.delivery = Delivery(context, wire, ledger, pending, chutes, self._handover)
         self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
@@ -182,7 +182,7 @@ class HeldLedger:
         """The answers of one moment share a forecast, until a row changes."""
         if not (self._forecast and self._forecast.is_current):
             handover = self._handover if self.intake else None
-            parts = self._chutes, self.bundles, handover
+            parts = self._chutes, self.companions, handover
             self._forecast = Forecast(self._context, self._config, self.ledger.owner, *parts, self._wire.now)
         return self._forecast.of(row)
 
@@ -216,7 +216,7 @@ class HeldLedger:
         """Takes up the role that the ledger's generation gives this station, and acts on what has changed."""
         while self._role_is_out_of_date():
             self.role = self._next_role(now)
-            self.bundles.rebuild()
+            self.companions.rebuild()
             if isinstance(self.role, Primary):
                 rows = self.ledger.rows
                 self.ledger.take_changes()
@@ -318,13 +318,13 @@ class HeldLedger:
             waits,
             self._chutes,
             self.delivery.recall,
-            self.bundles,
+            self.companions,
         )
         return Primary(sequencer, tracker, intake, refusals)
 
     def _on_change(self, task: str, now: float) -> None:
         self._forecast = None
-        self.bundles.on_change(task)
+        self.companions.on_change(task)
         self.delivery.recall.on_change(task)
         row, committed = self.ledger.rows.get(task), self.ledger.committed.get(task)
         if self._mirrored_outcomes:
@@ -388,7 +388,7 @@ def _status_of(
         ended_at=times.ended_at or None,
         expected_at=outlook.expected_at,
         at_risk=outlook.at_risk,
-        trip=row.bundle if row.picked and row.bundle else None,
+        trip=row.trip if row.picked and row.trip else None,
         tour=tuple(
             TourStop(barcode_of(one.task), one.eject, _state(one, one.carrier))
             for one in (ledger.committed.get(planned.task) for planned in outlook.tour)

@@ -1,4 +1,4 @@
-"""Finds the parcels that are, or were, on a robot together. Their rows have the same carrier and `bundle`.
+"""Finds the parcels that are, or were, on a robot together. Their rows have the same carrier and `trip`.
 
 Every replica has this index, so a mirror or a restarted station knows a parcel's *companions* too.
 """
@@ -10,8 +10,8 @@ from skerry.model.node_names import NodeId
 _Key = tuple[NodeId, int]
 
 
-class BundleIndex:
-    """Of one ledger. It keeps a bundle only while one of its tasks is open."""
+class Companions:
+    """Of one ledger. It keeps a trip only while one of its tasks is open."""
 
     def __init__(self, ledger: Replica) -> None:
         self._ledger = ledger
@@ -23,13 +23,13 @@ class BundleIndex:
 
     def rebuild(self) -> None:
         self._tasks, self._keys = {}, {}
-        rows = [row for row in self._ledger.rows.values() if row.bundle]
+        rows = [row for row in self._ledger.rows.values() if row.trip]
         for row in sorted(rows, key=lambda row: (not row.open, row.serial)):
             self.on_change(row.task)
 
     def on_change(self, task: str) -> None:
         rows, old = self._ledger.rows, self._keys.get(task)
-        key = (row.carrier, row.bundle) if (row := rows.get(task)) and row.bundle else None
+        key = (row.carrier, row.trip) if (row := rows.get(task)) and row.trip else None
         if old and old != key:  # its loading has been called off, or its row pruned
             del self._tasks[old][task], self._keys[task]
         if key:
@@ -39,15 +39,15 @@ class BundleIndex:
                 for other in self._tasks.pop(one):
                     del self._keys[other]
 
-    def companions(self, row: Row) -> list[Row]:
-        """The other parcels of its bundle, with one that is being loaded and those that have left."""
-        rows, tasks = self._ledger.rows, self._tasks.get((row.carrier, row.bundle), ())
+    def of(self, row: Row) -> list[Row]:
+        """The other parcels of its trip, with one that is being loaded and those that have left."""
+        rows, tasks = self._ledger.rows, self._tasks.get((row.carrier, row.trip), ())
         return [rows[task] for task in tasks if task != row.task and task in rows]
 
     def still_aboard(self, row: Row) -> list[Row]:
         """Its companions. One that has been given up still has to be taken to a reject lane."""
         return [
             other
-            for other in self.companions(row)
+            for other in self.of(row)
             if other.picked and not (other.rejected or other.end.kind is OutcomeKind.DELIVERED)
         ]
