@@ -104,15 +104,15 @@ class StandIns:
         return encode(self.plan)
 
     def _station(self, number: int) -> api.Station:
-        ring = self._inducts * 2
+        ring, now = self._inducts * 2, datetime.now(UTC)
         ledgers = tuple(
             api.Ledger(induct=ring[first], replicas=tuple(ring[first:][:6]), protection=Protection.FULL)
             for first in ((number - back) % len(self._inducts) for back in range(6))
         )
         return api.Station(
-            name=ring[number], ready=True, phase="serving", protection=Protection.FULL, time=datetime.now(UTC),
-            queue=16, waiting=3, carried=_OPEN - 3, mirrors=ledgers[0].replicas[1:], mirrors_in_step=5,
-            ledgers=ledgers,
+            name=ring[number], ready=True, phase="serving", protection=Protection.FULL, time=now,
+            queue=16, waiting=3, carried=_OPEN - 3, mirrors=ledgers[0].replicas[1:],
+            mirrors_in_step=5, ledgers=ledgers,
         )  # fmt: skip
 
     @cache  # noqa: B019
@@ -182,7 +182,8 @@ def time_status(site: Path) -> str:
         began = time.monotonic()
         ran = subprocess.run([sys.executable, "-m", "skerry", "status", "--site", site], capture_output=True)
         took_s.append(time.monotonic() - began)
-        assert (robots := re.search(rb"robots: .*", ran.stdout)), ran.stderr
+        robots = re.search(rb"robots: .*", ran.stdout)
+        assert robots, ran.stderr
     return f"skerry status: {', '.join(f'{s:.2f}' for s in took_s[1:])} s ({robots[0].decode()})"
 
 
@@ -197,12 +198,16 @@ def time_console(site: Path, for_s: float) -> Iterator[str]:
             assert console.stdout
             began, url = time.monotonic(), console.stdout.readline().split()[1]
             page.goto(url)
-            expect(page.locator("#delivered")).to_have_text(re.compile(r"^7\d,\d+ delivered"), timeout=300_000)
+            expect(page.locator("#delivered")).to_have_text(
+                re.compile(r"^7\d,\d+ delivered"), timeout=300_000
+            )
             yield f"console: has read the last hour after {time.monotonic() - began:.0f} s"
             process, frames = psutil.Process(console.pid), set[float]()
             used_s, until = sum(process.cpu_times()[:2]), time.monotonic() + for_s
             waits_s: dict[str, list[float]] = {"frame": [], "status": [], "parcels?search=0099": []}
-            page.evaluate("window.gaps = []; (function next(at) { gaps.push(at); requestAnimationFrame(next) })()")
+            page.evaluate(
+                "window.gaps = []; (function next(at) { gaps.push(at); requestAnimationFrame(next) })()"
+            )
             while time.monotonic() < until:
                 for path, waits in waits_s.items():
                     answer = httpx.get(f"{url.partition('#')[0].rstrip('/')}/api/{path}", timeout=60)
@@ -214,7 +219,7 @@ def time_console(site: Path, for_s: float) -> Iterator[str]:
             yield f"  {cores:.2f} cores and {process.memory_info().rss / 1e6:.0f} MB"
             for path, waits in waits_s.items():
                 yield f"  /api/{path}: median {median(waits):.2f} s, longest {max(waits):.2f} s"
-            yield f"  the page draws {page.evaluate('gaps.length') / for_s:.0f} pictures a second, with no GPU"
+            yield f"  the page draws {page.evaluate('gaps.length') / for_s:.0f} pictures a second"
         finally:
             console.kill()
 

@@ -39,9 +39,10 @@ class Order:
         robots = self._simulation.fleet_setup.robots
         near = [self._heard_s.get(robot, np.inf) for robot in self._connected]
         others = [self._heard_s.get(robot, np.inf) for robot in robots if robot not in self._connected]
+        what, late = "pause" if self._on else "resume", " ".join(f"{s:.1f}" for s in sorted(others))
         return (
-            f"{'pause' if self._on else 'resume'}: {len(near)} connected robots, median {np.median(near):.2f} s, "
-            f"last {max(near):.2f} s; the {len(others)} others: {' '.join(f'{s:.1f}' for s in sorted(others))}"
+            f"{what}: {len(near)} connected robots, median {np.median(near):.2f} s, last {max(near):.2f} s; "
+            f"the {len(others)} others: {late}"
         )
 
     def _give(self) -> None:

@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 
 from skerry.client import Client, Refused
 from tests.console.browser import chromium_page
-from tests.runtime.bench import SKERRY, bench, eventually, running, skerry
+from tests.runtime.bench import SKERRY, bench, eventually, skerry
 
 pytestmark = pytest.mark.full
 
@@ -71,14 +71,23 @@ def test_the_commands_name_a_robot_that_has_not_heard_and_a_pause_outlasts_every
     site.start(*site.names)
     eventually(lambda: "robots: 2 paused" in command("status").stdout)
     status = command("status")
-    assert status.returncode == 1 and "the fleet is paused" in status.stdout and "not heard the" not in status.stdout
+    assert (
+        status.returncode == 1
+        and "the fleet is paused" in status.stdout
+        and "not heard the" not in status.stdout
+    )
     resumed = command("resume", "--json", "--wait", 60)
     assert resumed.returncode == 0 and json.loads(resumed.stdout)["heard"] == ["robot-0", "robot-1"]
 
     assert command("send", "robot-0", "--to", "workshop", "--wait", 60).returncode == 0
     eventually(lambda: "parked in workshop: robot-0" in command("status").stdout)
     assert command("send", "robot-1", "--to", "workshop").returncode == 1
-    for bad in (("pause", "attic"), ("pause", "a/b"), ("pause", ".."), ("send", "eject-0", "--to", "workshop")):
+    for bad in (
+        ("pause", "attic"),
+        ("pause", "a/b"),
+        ("pause", ".."),
+        ("send", "eject-0", "--to", "workshop"),
+    ):
         assert command(*bad).returncode == 2
     with Client(site.folder) as hub, pytest.raises(Refused, match="it has aisle, workshop"):
         hub.send("robot-1", "attic")

@@ -1,7 +1,7 @@
 """`skerry pause`, `resume`, `send` and `release`.
 
-Exit status: 0 every robot has heard, 1 the stations refused, 2 bad input, 3 the result is unknown, or the order
-is saved and some robots have yet to report that they have heard it.
+Exit status: 0 every robot has heard, 1 the stations refused, 2 bad input, 3 the result is unknown, or the
+order is saved and some robots have yet to report that they have heard it.
 """
 
 import json

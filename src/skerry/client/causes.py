@@ -17,7 +17,12 @@ from skerry.client.shared_faults import awaited_by, lagging_behind
 from skerry.client.site_problems import THE_FLEET, Eject, Problem, Robot, Trouble
 
 _STOPS_A_ROBOT = (Trouble.ROBOT_FLAT, Trouble.ROBOT_SILENT, Trouble.VEHICLE_FAULT, Trouble.ROBOT_ESTOPPED)
-_STOPS_A_BELT = (Trouble.STAND_STOPPED, Trouble.HARDWARE_FAULT, Trouble.BERTHS_BLOCKED, Trouble.STATION_NOT_READY)
+_STOPS_A_BELT = (
+    Trouble.STAND_STOPPED,
+    Trouble.HARDWARE_FAULT,
+    Trouble.BERTHS_BLOCKED,
+    Trouble.STATION_NOT_READY,
+)
 _FILLS_A_CHUTE = (Trouble.CHUTE_OUT_OF_SERVICE, Trouble.CHUTE_FULL)
 _BREAKS_A_CHUTE = (Trouble.EJECT_SILENT, Trouble.HARDWARE_FAULT)
 _TAKES_A_STATION_OUT = (Trouble.STATION_DOWN, Trouble.STATION_NOT_READY, Trouble.EJECT_SILENT)

@@ -40,7 +40,9 @@ class Robot(Struct, frozen=True, kw_only=True):
     fault: VehicleFault | None = None  # what keeps its vehicle from working
     highest_level: int | None = None  # the protocol level up to which its release reads
     sent_to: str | None = None  # the place to which an operator has sent it
-    lacks_orders: bool = False  # by its last report, it has not heard the latest pause, dispatch or end of one
+    lacks_orders: bool = (
+        False  # by its last report, it has not heard the latest pause, dispatch or end of one
+    )
     waits_at: Place | None = None  # the cell that it has long found taken, on its way
     waits_for: str | None = None  # the robot that was last seen there
 
@@ -292,10 +294,14 @@ def _of_orders(orders: FleetOrders, robots: Sequence[Robot]) -> Iterator[Problem
     for name in [THE_FLEET] * orders.fleet_is_paused + [f"the place {place}" for place in orders.paused]:
         yield Problem(Trouble.PAUSED, name, "is paused by an operator. That is no safety stop")
     for robot in robots:
-        if robot.lacks_orders and (orders.has_a_pause or not robot.silent or robot.activity is Activity.PAUSED):
+        if robot.lacks_orders and (
+            orders.has_a_pause or not robot.silent or robot.activity is Activity.PAUSED
+        ):
             doing = "still be paused" if robot.activity is Activity.PAUSED else "not follow it"
             where = f"; last seen at {_in_words(robot.place)}" if robot.place else ""
-            yield Problem(Trouble.ORDER_UNHEARD, robot.name, f"has not heard the last order, and may {doing}{where}")
+            yield Problem(
+                Trouble.ORDER_UNHEARD, robot.name, f"has not heard the last order, and may {doing}{where}"
+            )
 
 
 def wait_in_words(robot: Robot) -> str:
@@ -344,9 +350,9 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
 
 def _head_of_its_line(robot: Robot, by_name: Mapping[str, Robot], stopped: Container[Robot]) -> Robot | None:
     passed = {robot.name}
-    while robot.waits_for and robot.waits_for not in passed:
-        passed.add(robot.waits_for)
-        if (robot := by_name[robot.waits_for]) in stopped:
+    while (ahead := robot.waits_for) and ahead not in passed:
+        passed.add(ahead)
+        if (robot := by_name[ahead]) in stopped:
             return robot
     return None
 

@@ -159,7 +159,9 @@ class StatusPoller:
         if self.floor is not None:
             checked_at = max((at for name, at in self.answered_at.items() if _has_radio(name)), default=-inf)
             sent = {one.robot: one for one in self._orders.sent}
-            robots = with_blockers([self._robot(one, sent.get(one), now, checked_at) for one in self.floor.robots])
+            robots = with_blockers(
+                [self._robot(one, sent.get(one), now, checked_at) for one in self.floor.robots]
+            )
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
             unasked = sorted(
                 {*self.floor.inducts, *self.floor.mirrors} - self._stations.keys() - self._retired
@@ -267,7 +269,9 @@ class StatusPoller:
         silent = checked_at - quiet_since > self._robots_silent_after_s
         digest, sent_to = (sent.digest, sent.place) if sent else (self._orders.digest, None)
         if sighting is None:
-            return Robot(name=name, silent=silent, drained=drained, sent_to=sent_to, lacks_orders=bool(digest))
+            return Robot(
+                name=name, silent=silent, drained=drained, sent_to=sent_to, lacks_orders=bool(digest)
+            )
         report = sighting.report
         return Robot(
             name=name,

@@ -1,4 +1,4 @@
-"""An operator's *orders* to the fleet: a pause of all robots or of a place, and a robot's dispatch to a place.
+"""An operator's *orders* to the fleet: a pause of all robots or of a place, and a robot's dispatch to one.
 
     subjects    what an order is about, and how it is written down
     places      the cells of a named place, and where robots can park in it
@@ -7,5 +7,5 @@
     station     an induct station's side
 
 An order is a `ServiceState`, so the stations save it, rank it and tell each other of it as they do a drain
-(`induct/service/`). `runtime/paused_chassis.py` stops the vehicle. docs/fleet-control.md is the guide.
+(`induct/service/`). `transfer/paused_chassis.py` stops the vehicle. docs/fleet-control.md is the guide.
 """

@@ -56,7 +56,9 @@ def check_places(places: Mapping[str, Area], ground: Floor) -> None:
         if not re.fullmatch(PLACE_PATTERN, name):
             raise BadInput(f"{name!r:.80}: expected a name of up to 32 letters, digits, - and _")
         if not (all(abs(one) < 1e9 for one in area) and cells_in(area, ground)):
-            raise BadInput(f"{name}: expected [x1, y1, x2, y2], with a cell between them that robots can reach")
+            raise BadInput(
+                f"{name}: expected [x1, y1, x2, y2], with a cell between them that robots can reach"
+            )
         if subject_of(name) in subjects:
             raise BadInput(f"{name}: robots could not tell this name from another place's: change it")
         subjects.add(subject_of(name))

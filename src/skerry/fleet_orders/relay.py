@@ -2,9 +2,9 @@
 
 A node that learns of a later state passes it on at once. It then repeats each order for as long as that is
 in force, and the end of one for a few seconds. A repeat is put off whenever a neighbour has just said the
-same, as in Trickle (RFC 6206), so a crowd sends little more than one node does. Whoever hears an earlier state
-than its own answers with that. So a robot that has missed the end of a pause learns of it from any passer-by,
-and a fleet with no order in force sends nothing.
+same, as in Trickle (RFC 6206), so a crowd sends little more than one node does. Whoever hears an earlier
+state than its own answers with that. So a robot that has missed the end of a pause learns of it from any
+passer-by, and a fleet with no order in force sends nothing.
 
     mark       8 bytes, with which the exchange of plans passes the frame on
     digest     4 bytes that wake every hearer, and 2 that call nobody in particular

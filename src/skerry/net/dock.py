@@ -26,6 +26,7 @@ from msgspec.msgpack import Decoder
 
 from skerry.floors.tours import Stop
 from skerry.model.evidence import Evidence
+from skerry.model.ledger_rows import ServiceState
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, LoadingNumber, NodeContext
 from skerry.model.task_id import BARCODE_CHARS
@@ -46,6 +47,7 @@ LONGEST_DWELL_S = 60.0
 _CHUTES_MAX = 16
 _STOPS_MAX = 4
 AVOID_MAX = 8
+ORDERS_MAX = 48
 
 
 class _Message(Struct, frozen=True, array_like=True):
@@ -161,9 +163,15 @@ class Lifting(_Message, frozen=True, tag=16):
     """It shows that the berth is taken, so that others may be waiting behind it."""
 
 
+class Orders(_Message, frozen=True, tag=24):
+    """An induct station's answer to `Ready` or `Halted`, if an order may concern that robot."""
+
+    states: Annotated[tuple[ServiceState, ...], Meta(max_length=ORDERS_MAX)]
+
+
 _FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted | Lifting
 _FromStation = Welcome | Grant | Wait | Directions | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
-Message = _FromRobot | _FromStation
+Message = _FromRobot | _FromStation | Orders
 Dock = Channel[Message]
 
 _DECODER: Decoder[Message] = Decoder(Message)

@@ -109,6 +109,8 @@ class JobChooser:
         if not state.can_lift:
             return Job(Purpose.STAND_CLEAR)
         assert state.deck is None, "a robot that can unload its parcel does so first"
+        if self._store.drained and (spot := self._context.orders.spot) is not None:
+            return Job(Purpose.PARK, spot)
         if self._store.drained:
             if now < (until := self._parking.rests_until(now)):
                 self.due = min(self.due, until)

@@ -39,6 +39,7 @@ class Reporter:
             fault=fault,
             site_is_real=self._site_is_real,
             highest_level=formats.PROTOCOL_LEVEL,
+            orders=self._context.orders.digest,
         ).pack()
 
     @property

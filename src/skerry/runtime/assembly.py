@@ -22,6 +22,7 @@ from random import Random
 from msgspec import Struct
 
 from skerry.eject import EjectConfig, EjectNode
+from skerry.fleet_orders.relay import OrderRelay
 from skerry.floors.floor import Floor
 from skerry.grants.beacons import Beacons
 from skerry.grants.station import StationPorts, TrafficStation
@@ -212,12 +213,15 @@ class Assembly:
         self.on_plan.append(vehicle.on_plan)
         bidder, rest = bidder or self.bidder(radio), (computer.disk, self.robot_config, vehicle.fault)
         if beacons is None:
-            return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
-        node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
-        node.run_lights_by(beacons.clock)
-        assert isinstance(vehicle, PilotedVehicle | BodilessVehicle)
-        node.beacons = beacons
-        vehicle.listen_to(beacons)
+            node = RobotNode(context, bidder, vehicle, dock, *rest)
+        else:
+            node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
+            node.run_lights_by(beacons.clock)
+            assert isinstance(vehicle, PilotedVehicle | BodilessVehicle)
+            node.beacons = beacons
+            vehicle.listen_to(beacons)
+        node.orders.on_change = vehicle.wake
+        self._relay_orders(node.orders.relay, radio)
         return node, vehicle
 
     def induct(
@@ -252,13 +256,19 @@ class Assembly:
             auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
         if self._unpacked.terms is None:
-            return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
-        node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
-        own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
-        ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
-        node.traffic = self._traffic_station(ports)
-        self.exchange.uncalled = node.traffic.plan_waits_for
+            node = InductNode(context, auctioneer, belt, *links, disk, self.induct_config)
+        else:
+            node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
+            own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
+            ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
+            node.traffic = self._traffic_station(ports)
+            self.exchange.uncalled = node.traffic.plan_waits_for
+        if not is_mirror(context.me):
+            self._relay_orders(node.requests.orders.relay, radio)
         return node, disk
+
+    def _relay_orders(self, relay: OrderRelay, radio: Radio) -> None:
+        relay.radio, self.exchange.on_other_frame = radio, relay.hear
 
     @property
     def has_a_radio(self) -> bool:
@@ -324,6 +334,7 @@ class Assembly:
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.load_positions = self._unpacked.load_positions
         context.handling_s, context.equipment = settings.handling_s, self._unpacked.equipment
+        context.orders.places = settings.places or {}
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
         self._own_keyring = keyring

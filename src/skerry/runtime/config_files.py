@@ -19,8 +19,8 @@ from skerry.floors.lif import LifOptions
 from skerry.model.equipment import Equipment, LoadPositions
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import id_of, prefix_of
-from skerry.model.text_file import read_toml
 from skerry.model.standing_orders import Area
+from skerry.model.text_file import read_toml
 from skerry.site_plan import RadioSettings, SignedPlan
 
 _T = TypeVar("_T")

@@ -28,8 +28,9 @@ from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
 from skerry.transfer.barcodes import BarcodeCheck, other_name
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
+from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
+from skerry.transfer.paused_chassis import PausedChassis
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry.transfer.withdrawal import PAUSE_S, Recheck
 
@@ -56,7 +57,7 @@ class ChassisVehicle:
         self._context = context
         self._floor = context.floor
         self._chassis = chassis
-        self._follower = chassis if isinstance(chassis, RouteFollower) else None
+        self._pausable = PausedChassis(context, chassis)
         self._fault_finder = chassis if isinstance(chassis, FaultFinder) else None
         self._file = DeckFile(memory, context.recorder)
         unused_holds = set() if unused_holds is None else unused_holds
@@ -94,7 +95,9 @@ class ChassisVehicle:
             return VehicleFault.STAND_IN
         if self.end.jammed:
             return VehicleFault.LIFT_GIVEN_UP
-        return VehicleFault.DECK_FILE if self._file.is_failing else None
+        if self._file.is_failing:
+            return VehicleFault.DECK_FILE
+        return VehicleFault.ORDERED_TO_PAUSE if self._pausable.is_held else None
 
     def wake(self) -> None:
         """For the chassis's driver: it has news, or wants to be asked."""
@@ -293,10 +296,10 @@ class ChassisVehicle:
         stops = lift is not None and (is_held_up or self._has_lost_its_belt(lift))
         hold = end.hold if self._recalled_to(end.pose) is None else None
         goal = end.berth_for(hold) if hold else self._goal
-        if self._follower and self._route and goal is not None and not (lift or hold):
-            end.pose = pose = self._follower.follow(self._route, now)
+        if self._route and goal is not None and not (lift or hold):
+            end.pose = pose = self._pausable.follow(self._route, now)
         else:
-            end.pose = pose = self._chassis.pursue(None if stops else lift or goal, now)
+            end.pose = pose = self._pausable.pursue(None if stops else lift or goal, now)
         if pose is None:
             return None
         self._file.last_lift = pose.last_lift

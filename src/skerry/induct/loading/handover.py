@@ -35,6 +35,7 @@ from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
+from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant
@@ -140,6 +141,8 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+        if self._context.orders.has_a_pause:  # robots may stand at the dock in vain
+            return
         head_waits_for_a_chute = self._head.task and self._queue.obstacle(self._head.task)
         if (robot := self._auctioneer.waiting_in_vain()) is not None and not head_waits_for_a_chute:
             floor = self._context.floor
@@ -147,7 +150,7 @@ class HandoverControl:
                 yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
             else:
                 where = floor.place(floor.cell_of(self._context.me))
-                yield f"its berths are blocked: clear the floor at {where} for {name_of(robot)}"
+                yield f"{BERTHS_BLOCKED}: clear the floor at {where} for {name_of(robot)}"
 
     def asked_of_a_person(self) -> dict[str, int]:
         """The loadings that only a person can put back, each with a number that their word has to name."""
@@ -285,7 +288,9 @@ class HandoverControl:
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
             parcel.count_waiting(
-                tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel), is_stopped=is_unseen
+                0.0 if self._context.orders.has_a_pause else tick_s,
+                is_put_off=is_put_off or is_claimed or self._is_kept(parcel),
+                is_stopped=is_unseen,
             )
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")

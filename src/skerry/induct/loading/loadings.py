@@ -187,7 +187,7 @@ class Loadings:
     def _count_doubt(self, loading: Loading, gap_s: float, *, is_put_off: bool) -> None:
         """A station that is cut off may not hear the vehicle either. One with no mirrors can always commit,
         and can't tell its own dead cable from the others', so for it that excuse has a limit."""
-        if not self._ledger.in_touch or self._ledger.disk_failing:
+        if not self._ledger.in_touch or self._ledger.disk_failing or self._context.orders.has_a_pause:
             return
         limit_s = self._config.standstill_max_s
         if loading.put_off_s >= limit_s and self._belt.still_has(loading.task):  # it would end `no_robot`

@@ -7,6 +7,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
+    an operator has paused the fleet, or any place                          likewise, once that is over
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
@@ -179,6 +180,9 @@ class CarrierLeases:
 
     def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
         """A crawl is added to each trip as an emergency stop is, since trips are timed at full speed."""
+        if self._context.orders.has_a_pause:
+            self._hold(now)
+            return
         halted |= self._context.plan_port.crawls
         for task, timer in self.timers.items():
             timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
@@ -188,6 +192,13 @@ class CarrierLeases:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
             if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
                 timer.reach_s = self.trips.reach_s(row)
+
+    def _hold(self, now: float) -> None:
+        """When an operator's pause ends, each carrier has the time for a whole trip from anywhere."""
+        for task, timer in self.timers.items():
+            if (row := self._ledger.rows.get(task)) and row.picked:
+                timer.away_s = timer.away_s or self.trips.away_s(row)
+                timer.extend(now + max(self._config.give_up_s, timer.away_s))
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""

@@ -152,17 +152,18 @@ class OverdueTracker:
                 self._leases.on_late_loading(row, now)
         self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
+        robots_s = 0.0 if self._context.orders.has_a_pause else tick_s
         if commits:
-            self._end_unsettled(tick_s, now)
+            self._end_unsettled(robots_s, now)
         if self._can_decide:
-            self._end_inherited(tick_s, now)
+            self._end_inherited(robots_s, now)
             for row in self.open_rows():
                 if Evidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
-            for task, kind in in_vain.items():
+            for task, kind in () if self._is_paused else in_vain.items():
                 if task in self._open and not self._may_yet_answer(kind, self._ledger.rows[task].eject):
                     self._end(self._ledger.rows[task], kind, kind.name.lower())
         rows = self.open_rows()
@@ -314,7 +315,9 @@ class OverdueTracker:
     def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
         is_on_the_belt = self._handover is not None and row.task in self._handover.parcels
         is_in_sight = is_on_the_belt or is_at_a_chute
-        if not self._dead_ends.is_stranded(row, self._open[row.task], is_in_sight=is_in_sight):
+        if self._is_paused or not self._dead_ends.is_stranded(
+            row, self._open[row.task], is_in_sight=is_in_sight
+        ):
             return
         if is_on_the_belt:
             self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
@@ -380,6 +383,11 @@ class OverdueTracker:
                 self._ledger.write(replace(row, void=True))
 
     @property
+    def _is_paused(self) -> bool:
+        """While the whole fleet is paused, chutes may be left full, or be switched off."""
+        return self._context.orders.fleet_is_paused
+
+    @property
     def _can_decide(self) -> bool:
         return self._ledger.in_touch and not self._ledger.disk_failing
 
@@ -403,7 +411,7 @@ class OverdueTracker:
             self._handover.withhold(eject, True)
         if self._eject_prober and self.eject_monitor.has_just_fallen_silent(eject):
             self._eject_prober.on_fallen_silent(eject)
-        if self._dead_ends.is_gone(eject):
+        if self._dead_ends.is_gone(eject) and not self._is_paused:
             for row in rows:
                 if row.eject != eject:
                     continue

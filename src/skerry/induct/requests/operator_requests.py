@@ -180,7 +180,13 @@ class OperatorRequests(Answering):
         self._ask_intake(now, reply, change(), None)
 
     def drain_robot(
-        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None, spot: Cell = NO_SPOT
+        self,
+        robot: NodeId,
+        on: bool,
+        now: float,
+        reply: Reply,
+        stamp: str | None = None,
+        spot: Cell = NO_SPOT,
     ) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
         if robot in self._context.robots:
@@ -224,13 +230,22 @@ class OperatorRequests(Answering):
 
     def _no_such_place(self, place: str) -> TaskResponse:
         known = ", ".join(islice(self._context.orders.places, _PLACES_NAMED)) or "none in [places]"
-        return TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no place {place}: it has {known}")
+        return TaskResponse(
+            StatusCode.INVALID, detail=f"the site's plan has no place {place}: it has {known}"
+        )
 
     def chute(self, eject: NodeId, now: float) -> ChuteStatus:
         return self._chutes.status(eject, now)
 
     def _drain_node(
-        self, node: NodeId, on: bool, now: float, reply: Reply, stamp: str | None, once_saved: Answers, spot: Cell = NO_SPOT
+        self,
+        node: NodeId,
+        on: bool,
+        now: float,
+        reply: Reply,
+        stamp: str | None,
+        once_saved: Answers,
+        spot: Cell = NO_SPOT,
     ) -> None:
         def change() -> Answers:
             known = self._registry.about(node)

@@ -12,7 +12,14 @@ from skerry.http_server import new_app, problem, refuse_unused_body
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import POSITION_HEADER, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
-from skerry.runtime.api import batch_routes, fleet_routes, order_routes, outcome_stream, station_routes, task_routes
+from skerry.runtime.api import (
+    batch_routes,
+    fleet_routes,
+    order_routes,
+    outcome_stream,
+    station_routes,
+    task_routes,
+)
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.errors import documented, problem_schemas
 from skerry.runtime.api.metrics import Metrics

@@ -96,6 +96,8 @@ async def send_robot(backend: GivenBackend, name: RobotName, to: NamedPlace, sta
 
     409: the place has no room left.
     """
-    answer = await backend.runner.ask(partial(backend.station.requests.send, id_of(name), to.place, stamp=stamp))
+    answer = await backend.runner.ask(
+        partial(backend.station.requests.send, id_of(name), to.place, stamp=stamp)
+    )
     require(answer.code, answer.detail)
     return Done(detail=f"{name} is sent to {to.place}, and first delivers what it carries")

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
 from skerry.model.ports import NodeContext, Route
-from skerry.model.vehicle_faults import VehicleFault
-from skerry.transfer.hardware import Aim, Chassis, FaultFinder, Lift, Pose, RouteFollower
+from skerry.transfer.hardware import Aim, Chassis, Lift, Pose, RouteFollower
 
 
 class PausedChassis:
@@ -18,39 +17,28 @@ class PausedChassis:
         self._chassis = chassis
         self._orders = context.orders
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
-        self._fault_finder = chassis if isinstance(chassis, FaultFinder) else None
         self._pose: Pose | None = None
-        self._is_held = False
-
-    @property
-    def speed_m_s(self) -> float:
-        return self._chassis.speed_m_s
-
-    def fault(self) -> VehicleFault | None:
-        fault = self._fault_finder.fault() if self._fault_finder else None
-        return fault or (VehicleFault.ORDERED_TO_PAUSE if self._is_held else None)
-
-    def on_plan(self, context: NodeContext) -> None:
-        self._chassis.on_plan(context)
+        self.is_held = False
+        """The vehicle counts as halted, and only because of a pause."""
 
     def follow(self, route: Route, now: float) -> Pose | None:
         if self._follower is None:
             return self.pursue(route[-1], now)
         if not self._orders.has_a_pause:
-            self._pose, self._is_held = self._follower.follow(route, now), False
+            self._pose, self.is_held = self._follower.follow(route, now), False
             return self._pose
         if self._must_stand(self._pose):
             return self.pursue(route[-1], now)
         allowed = self._short_of_a_pause(route)
         self._pose = pose = self._follower.follow(allowed, now)
         if pose is None or allowed == route:
-            self._is_held = False
+            self.is_held = False
             return pose
         return self._shown(replace(pose, done=False), is_held=pose.done)
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         if not self._orders.has_a_pause or isinstance(aim, Lift):
-            self._pose, self._is_held = self._chassis.pursue(aim, now), False
+            self._pose, self.is_held = self._chassis.pursue(aim, now), False
             return self._pose
         stood, pose = self._must_stand(self._pose), self._approach(aim, now)
         if pose is None or pose.restarted or self._must_stand(pose) == stood:  # it says `restarted` only once
@@ -68,8 +56,8 @@ class PausedChassis:
         return pose and self._shown(pose, is_held=stands)
 
     def _shown(self, pose: Pose, *, is_held: bool) -> Pose:
-        self._is_held = is_held and not pose.halted
-        return replace(pose, halted=True) if self._is_held else pose
+        self.is_held = is_held and not pose.halted
+        return replace(pose, halted=True) if self.is_held else pose
 
     def _must_stand(self, pose: Pose | None) -> bool:
         cells = self._orders.paused_cells
