@@ -14,7 +14,7 @@ def seen(made_s: float, delay_s: float = 0.0, incarnation: int = 1, origin: int 
 
 
 def test_a_report_is_ten_bytes_that_begin_with_the_robot() -> None:
-    for activity in set(Activity) - {Activity.BLOCKED}:  # a report gives that one by its fault
+    for activity in set(Activity) - {Activity.BLOCKED, Activity.PAUSED}:  # a report gives those by its fault
         for charge in (None, 0.0, 0.735, 1.0):
             report = RobotReport(0x1234, 65535, 255, charge, 18_000_000, True, activity)
             packed = report.pack()
@@ -35,7 +35,13 @@ def test_a_later_releases_level_takes_the_twelfth_byte() -> None:
         assert (len(report.pack()), unpack_report(report.pack())) == (12, report)
 
 
-@given(st.binary(max_size=13))
+def test_orders_and_a_wait_take_bytes_only_while_there_are_any() -> None:
+    plain = RobotReport(7, 1, 2, None, 3, False, Activity.IDLE)
+    for report, size in ((plain._replace(orders=0x0102), 14), (plain._replace(waits_at=0), 18)):
+        assert (len(report.pack()), unpack_report(report.pack())) == (size, report)
+
+
+@given(st.binary(max_size=19))
 def test_any_bytes_are_a_robot_s_report_or_none(packed: bytes) -> None:
     report = unpack_report(packed)
     assert report is None or (report.robot < 0x8000 and 0 <= (report.charge or 0) <= 1)
