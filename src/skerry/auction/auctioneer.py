@@ -183,6 +183,8 @@ class DefaultAuctioneer:
             return
         self._open_if_put_off(now)
         self._end_unlisted_award(parcel)
+        if parcel.awarded is not None:
+            self._demand.loads.on_loaded(parcel.awarded, self._gossip.clock.at(now))
         if parcel.awarded is not None or not self._parcels:
             self._blockage.end()
         if task in self._slots.listed:

@@ -4,14 +4,22 @@ from skerry.auction.consensus.claim import Claim
 from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext, Radio
+from skerry.model.strategy import Stay
 
 _FIRST_INDUCT = int(Kind.INDUCT)
+_FURTHER_SHARE = 0.5
+"""A further parcel lengthens a tour by about this share of the drive that it would need by itself."""
 
 
 class Trips:
-    __slots__ = ("_context", "_drives_s", "cell", "free_in_s", "speed_m_s")
+    __slots__ = ("_context", "_drives_s", "_positions", "cell", "free_in_s", "speed_m_s", "stay")
 
-    def __init__(self, context: NodeContext, cell: Cell, free_in_s: float, speed_m_s: float) -> None:
+    def __init__(
+        self, context: NodeContext, cell: Cell, free_in_s: float, speed_m_s: float, positions: int = 1
+    ) -> None:
+        self.stay: Stay | None = None
+        """At that belt it can take a further parcel before its tour."""
+        self._positions = positions
         self.cell = cell
         self.free_in_s = free_in_s
         self.speed_m_s = speed_m_s
@@ -24,6 +32,8 @@ class Trips:
         return self._drives_s[induct - _FIRST_INDUCT]
 
     def cost_s(self, induct: NodeId) -> float:
+        if (stay := self.stay) is not None and stay.induct == induct:
+            return stay.ready_in_s
         return self.free_in_s + self.drive_s(induct)
 
     def correct(self, induct: NodeId, drive_s: float) -> None:
@@ -37,7 +47,7 @@ class Trips:
 
     def delayed(self, free_in_s: float) -> "Trips":
         """The same drives, from another time."""
-        trips = Trips(self._context, self.cell, free_in_s, self.speed_m_s)
+        trips = Trips(self._context, self.cell, free_in_s, self.speed_m_s, self._positions)
         trips._drives_s = self._drives_s
         return trips
 
@@ -48,7 +58,14 @@ class Trips:
         end = parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
         cell, speed_m_s = context.floor.cell_of(end), self.speed_m_s
         loaded_s = context.travel.from_inducts_s(cell, speed_m_s).item(parcel.induct - _FIRST_INDUCT)
-        return Trips(context, cell, self.cost_s(parcel.induct) + loaded_s + 2 * context.handling_s, speed_m_s)
+        loaded_in_s, stay = self.cost_s(parcel.induct), self.stay
+        if stay is not None and stay.induct == parcel.induct:
+            room, free_in_s = stay.room - 1, self.free_in_s + _FURTHER_SHARE * loaded_s
+        else:
+            room, free_in_s = self._positions - 1, loaded_in_s + loaded_s
+        trips = Trips(context, cell, free_in_s + 2 * context.handling_s, speed_m_s, self._positions)
+        trips.stay = Stay(parcel.induct, loaded_in_s + context.handling_s, room) if room else None
+        return trips
 
 
 def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:

@@ -19,6 +19,7 @@ from collections.abc import Callable, Mapping
 
 from skerry.migration import forked_ledgers, from_0_1
 from skerry.migration.old_disk import OldDisk
+from skerry.migration.several_parcels import pocket_lists_its_parcels
 from skerry.migration.sightings_of_parcels import drop_sightings_of_parcels
 from skerry.model.node_names import NodeId
 
@@ -30,6 +31,7 @@ STEPS: tuple[Callable[[OldDisk], None], ...] = (
     forked_ledgers.abandonments_open_volumes,
     forked_ledgers.stored_tasks_count_as_saved,
     forked_ledgers.rows_set_aside_become_closed_copies,
+    pocket_lists_its_parcels,
 )
 
 

@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from math import inf
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -28,12 +28,20 @@ TIE_S = 1.0
 """Parcels whose ranks are this near may leave in any order."""
 
 
+class Stay(NamedTuple):
+    """A robot that has been loaded stays in the berth, since it has room for more."""
+
+    induct: NodeId
+    ready_in_s: float
+    room: int
+
+
 class Availability(Struct, frozen=True):
     """When and where a robot can next take a parcel."""
 
     cell: Cell
     speed_m_s: float
-    free_cell: Cell  # the eject station's cell while it carries a parcel, else `cell`
+    free_cell: Cell  # that of its last chute while it carries parcels, else `cell`
     free_in_s: float  # 0 with an empty deck; it counts loading, turns, braking and unloading
     halted: bool
     available: bool  # False while it is drained or flat, or waits at an eject station that doesn't answer
@@ -43,6 +51,8 @@ class Availability(Struct, frozen=True):
     stalled: bool = False  # halted, and not by the fleet's stop, so nobody should count on it
     exact_cell: Cell | None = None  # for a solid robot in a berth or a line, `cell` is the station's
     waits_unseen: bool = False  # a solid robot waits for a charger, too far off to see whether it is taken
+    aboard: int = 0  # parcels
+    stay: Stay | None = None
 
 
 class Participant(Protocol):

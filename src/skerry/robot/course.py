@@ -20,15 +20,16 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.floors.floor import Cell
+from skerry.floors.floor import Cell, Floor
 from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import Label, NodeContext, VehicleState
+from skerry.model.ports import Label, Load, NodeContext, VehicleState
 from skerry.model.strategy import Bidder, ChuteNews
 from skerry.net.dock import AVOID_MAX, Directions
 from skerry.robot import spare_charge
 from skerry.robot.crowds import Crowds
 from skerry.robot.dock_session import SILENT_S, DockSession
+from skerry.robot.outcome_trip import OutcomeTrip
 from skerry.robot.store import RobotStore
 
 _PASS_OVER_S = 10.0  # in place of `ASK_NEXT_DOOR_S`, the first time, if the task has other chutes
@@ -37,6 +38,12 @@ _COME_BACK_S = (10.0, 20.0)  # in place of that where each question takes a turn
 _AVOIDED_S = 120.0
 _DRIVE_MARGIN = 1.5
 _LINE_S = 30.0
+
+
+def drop_off(floor: Floor, chute: NodeId) -> NodeId:
+    """Where a parcel is to go. If this robot's plan lacks its eject station, another will either give the
+    robot a newer plan, or send the parcel to its reject lane."""
+    return chute if floor.has(chute) else floor.eject_ids[0]
 
 
 class Course:
@@ -50,6 +57,8 @@ class Course:
         self.chute = store.chute(label)
         self.neighbour: NodeId | None = None
         """Where it is going to ask the way, or is asking."""
+        self.outcome_trip: OutcomeTrip | None = None
+        """Once a chute has held it."""
         self._needs_charge = store.needs_charge(label.task)
         self.crowded: frozenset[Cell] = frozenset()
         """What its routes are to go round."""
@@ -66,6 +75,10 @@ class Course:
         self._untried: list[NodeId] = []  # where it goes on to, if the neighbour is silent
         self._neighbour_is_silent = False
         self._is_silent = True  # its own chute was, when it left. If not, the fault may be the ledger's
+
+    @property
+    def drop_off(self) -> NodeId:
+        return drop_off(self._context.floor, self.chute)
 
     @property
     def needs_charge(self) -> bool:
@@ -92,16 +105,41 @@ class Course:
         """The chutes that it has lately found silent."""
         return tuple(chute for chute in self._avoid if chute != here) if now < self._avoids_until else ()
 
+    def load(self, state: VehicleState) -> Load:
+        return next(load for load in state.loads if load.label == self.label)
+
     def relabelled(self, state: VehicleState) -> VehicleState:
-        """The report, as if the label named the station to which the robot is going."""
+        """The report with this parcel as its `deck`, as if the label named the station to which it goes."""
         floor = self._context.floor
-        station = floor.station_at(state.cell) if state.handling else None
+        station = floor.station_at(state.cell) if state.handling and self.load(state).is_lifted else None
         if station is not None and kind_of(station) is Kind.EJECT:  # it may have lost its disk in the drop
             self._end_detour()
             self.chute, self.needs_charge = station, False
         goal = self.chute if self.neighbour is None else self.neighbour
-        is_right = state.deck is None or state.deck.eject == goal
-        return state if is_right else replace(state, deck=replace(self.label, eject=goal))
+        label = self.label if self.label.eject == goal else replace(self.label, eject=goal)
+        return state if state.deck == label else replace(state, deck=label)
+
+    def on_planned(self, chute: NodeId) -> None:
+        """The station that loads the robot has chosen this chute, for the sake of the tour."""
+        if chute != self.chute and kind_of(chute) is Kind.EJECT:
+            self.chute = chute
+            self._store.keep_chute(self.label.task, chute)
+
+    def on_put_off(self, session: DockSession | None) -> None:
+        """The robot turns to another parcel. Back at a silent chute, its patience goes on."""
+        if session and (session.station, session.task) == (self.chute, self.label.task):
+            self._left = session if session.silent_s >= SILENT_S else None
+        self._end_detour()
+        self._waits_at, self.needs_charge = None, False
+
+    def on_taken_up(self, state: VehicleState, now: float, *, asks_here: bool) -> None:
+        """The robot turns from another parcel to this one. It may ask the way at the chute where it is."""
+        context, here = self._context, self._context.floor.station_at(state.cell)
+        self._end_detour()
+        if here != self.chute:
+            self.needs_charge = spare_charge.must_top_up(context, state, self.chute, is_waiting=False)
+            if asks_here and here in context.floor.eject_ids and not self.needs_charge:
+                self._sets_off_for(here, state, now)
 
     def step(self, state: VehicleState, now: float) -> bool:
         """Ends a wait, a question or a charge that is over. True if anything has changed."""

@@ -17,6 +17,7 @@ class DockSession:
     def __init__(self, station: NodeId, task: str | None, now: float) -> None:
         self.station = station
         self.task = task  # what it has come to unload; None if it has come to load
+        self.aboard = 0  # the parcels that it had when it last asked for another
         self.due = now
         self.turned_away = False
         self.makes_way = False  # the station has asked it to

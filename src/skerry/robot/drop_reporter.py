@@ -3,7 +3,8 @@
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
 station has stored the receipt, and repeats its report at every dock until the ledger has committed it.
 If it has to leave before that, it takes the report to a dock before anything else. A rejection gets no such
-trip, since no outcome depends on it.
+trip, since no outcome depends on it. A robot that has other parcels aboard stays only briefly, and takes the
+report to their chutes.
 """
 
 from math import inf
@@ -16,6 +17,7 @@ from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 
 _STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+_LOADED_STAY_S = 10.0
 _TRIP_PATIENCES = 5  # no robot is kept for ever by a ledger that never answers
 
 
@@ -28,7 +30,7 @@ class DropReporter:
         self._store = store
         self._patience_s = patience_s
         self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
-        self._uncommitted_reject: said.Rejected | None = None
+        self._uncommitted_rejects: list[said.Rejected] = []
         self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
         self.trip: ReportTrip | None = None
         self._stay_until = self._spoke_at = -inf
@@ -38,7 +40,7 @@ class DropReporter:
 
     @property
     def has_report(self) -> bool:
-        return bool(self._store.drops or self._uncommitted_reject)
+        return bool(self._store.drops or self._uncommitted_rejects)
 
     def on_plan(self, patience_s: float) -> None:
         self._patience_s = patience_s
@@ -47,7 +49,8 @@ class DropReporter:
 
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
-            self._uncommitted_reject = said.Rejected(state.rejected, state.loading)
+            rejects = [*self._uncommitted_rejects, said.Rejected(state.rejected, state.rejected_loading)]
+            self._uncommitted_rejects = rejects[-self._context.positions_of(self._context.me) :]
         if state.deck and not (before and before.deck):  # it may be another loading of the same parcel
             self._ordered_reject = None
         if before is None and self._store.drops:
@@ -57,7 +60,8 @@ class DropReporter:
         self._lifting_at = station if state.handling else None
         if gone and not _is_same(gone, self._ordered_reject) and station == gone.eject:
             self._store.keep_drop(gone)
-            self.staying_for, self._stay_until = gone, now + self._patience_s
+            stay_s = min(self._patience_s, _LOADED_STAY_S) if state.deck else self._patience_s
+            self.staying_for, self._stay_until = gone, now + stay_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
             self._hearer = gone.eject
 
@@ -73,8 +77,7 @@ class DropReporter:
     def on_receipt_committed(self, task: str) -> None:
         self._store.forget_drop(task)
         self._end_trip(task)
-        if self._uncommitted_reject and self._uncommitted_reject.label.task == task:
-            self._uncommitted_reject = None
+        self._uncommitted_rejects = [one for one in self._uncommitted_rejects if one.label.task != task]
 
     @property
     def keeps_the_robot(self) -> bool:
@@ -104,8 +107,8 @@ class DropReporter:
                 for label in self._store.drops:
                     self._context.recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
-                if self._uncommitted_reject:
-                    self._dock.send(station, self._uncommitted_reject)
+                for rejected in self._uncommitted_rejects:
+                    self._dock.send(station, rejected)
         return self._spoke_at + gap_s
 
     def _begin_trip(self, label: Label, state: VehicleState, now: float) -> None:

@@ -8,22 +8,24 @@ from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
-from skerry.floors.floor import Cell, Floor
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, VehicleState
 from skerry.net.dock import REPEAT_S
-from skerry.robot.course import Course
+from skerry.robot.course import Course, drop_off
 from skerry.robot.drop_reporter import DropReporter
+from skerry.robot.dwell import Dwell
 from skerry.robot.parking import Parking
 from skerry.robot.store import RobotStore
 
 
 class Purpose(Enum):
+    DWELL = auto()  # it has just been loaded, and has room for more (`dwell.py`)
+    AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
     ASK_OUTCOME = auto()  # a chute keeps it waiting, so it asks an induct station (`outcome_trip.py`)
     TOP_UP = auto()  # it has a parcel, and too little charge left for a wait or a detour (`course.py`)
     AWAIT_CHUTE = auto()  # no chute can take its parcel
     DELIVER = auto()  # it has a parcel, and can unload it
-    AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
     REPORT = auto()  # it is the only witness of a drop (`report_trip.py`)
     CHARGE = auto()  # its bidder has chosen a charger
     STAND_CLEAR = auto()  # its vehicle can't lift
@@ -45,17 +47,11 @@ class Wishes(NamedTuple):
     charger: Cell | None
 
 
-def drop_off(floor: Floor, label: Label) -> NodeId:
-    """Where a parcel is to go. If this robot's plan lacks its eject station, another will either give the
-    robot a newer plan, or send the parcel to its reject lane."""
-    return label.eject if floor.has(label.eject) else floor.eject_ids[0]
-
-
 def end_of_delivery(
     context: NodeContext, state: VehicleState, label: Label, lift_ends_in_s: float
 ) -> tuple[Cell, float]:
-    """Where a carrier will be free, and in how long."""
-    cell = context.floor.cell_of(drop_off(context.floor, label))
+    """Where a carrier will be rid of that parcel, and in how long."""
+    cell = context.floor.cell_of(drop_off(context.floor, label.eject))
     if cell in (state.goal, state.cell) or not context.floor.has(label.induct):
         to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
     else:  # the vehicle has no route yet
@@ -66,10 +62,16 @@ def end_of_delivery(
 
 class JobChooser:
     def __init__(
-        self, context: NodeContext, store: RobotStore, drop_reporter: DropReporter, parking: Parking
+        self,
+        context: NodeContext,
+        store: RobotStore,
+        dwell: Dwell,
+        drop_reporter: DropReporter,
+        parking: Parking,
     ) -> None:
         self._context = context
         self._store = store
+        self._dwell = dwell
         self._drop_reporter = drop_reporter
         self._parking = parking
         self.due = inf
@@ -78,7 +80,11 @@ class JobChooser:
     def choose(
         self, state: VehicleState, course: Course | None, asking_at: NodeId | None, wishes: Wishes, now: float
     ) -> Job:
-        self.due = inf
+        self.due = self._dwell.ends_at
+        if self._dwell.station is not None:
+            return self._at(Purpose.DWELL, self._dwell.station)
+        if label := self._drop_reporter.staying_for:
+            return self._at(Purpose.AWAIT_RECEIPT, label.eject)
         if course and asking_at is None and course.needs_charge:
             return Job(Purpose.TOP_UP, course.charger(state, wishes.charger))
         if course and asking_at is None and course.is_waiting:
@@ -93,11 +99,10 @@ class JobChooser:
     def _for_the_parcel(self, state: VehicleState, label: Label, asking_at: NodeId | None) -> Job | None:
         if asking_at is not None:
             return self._at(Purpose.ASK_OUTCOME, asking_at)
-        return self._at(Purpose.DELIVER, drop_off(self._context.floor, label)) if state.can_lift else None
+        chute = drop_off(self._context.floor, label.eject)
+        return self._at(Purpose.DELIVER, chute) if state.can_lift else None
 
     def _as_a_witness(self, state: VehicleState, now: float) -> Job | None:
-        if label := self._drop_reporter.staying_for:
-            return self._at(Purpose.AWAIT_RECEIPT, label.eject)
         if (trip := self._drop_reporter.trip) is None or state.handling:
             return None
         station, self.due = trip.station(state, now), trip.due

@@ -2,17 +2,22 @@
 
 The guard loads a robot only if it will reach the eject station with the battery's *allowance* to spare. That
 pays for standing there, and a part of it, the *reserve*, is kept for a detour to another charger.
+A robot takes a further parcel only if it has that allowance beyond the longest tour that could come of it.
 """
 
 from math import inf
+
+from msgspec.structs import replace
 
 from skerry.floors import guard
 from skerry.floors.floor import Cell
 from skerry.floors.next_door import NEXT_DOOR_STAY_S
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, NodeContext, VehicleState
+from skerry.net.dock import LONGEST_DWELL_S
 
 _LOW = 0.03  # of a battery, for the queues at the berth and at a charger
+_EMPTY = 1e-6  # at 0 it would not drive
 _NEARLY_FULL = 0.98
 _TOP_UP_BELOW, _TOP_UP_TO = 0.75, 2.0  # times the allowance
 _WAITING_BELOW = 1.25  # a solid robot that only waits sets off sooner, since the charger may have a queue
@@ -74,14 +79,35 @@ def would_run_flat(context: NodeContext, state: VehicleState, chute: NodeId) -> 
 
 
 def may_top_up(context: NodeContext, state: VehicleState) -> bool:
-    """It could have to, if it were sent to some chute. None is farther than by way of an induct station."""
-    floor, equipment, speed_m_s = context.floor, context.equipment, state.speed_m_s
-    if (battery := equipment.battery) is None or not floor.carriers_may_charge:
+    """It could have to, if it were sent to some chute."""
+    if (battery := context.equipment.battery) is None or not context.floor.carriers_may_charge:
         return False
-    induct = Kind.INDUCT + int(floor.to_inducts[state.cell].argmin())
-    working_s = context.travel.to_induct_s(state.cell, induct, speed_m_s)
-    working_s += guard.longest_errand_s(floor, equipment, context.handling_s, induct, speed_m_s)
+    working_s = _any_errand_s(context, state.cell, state.speed_m_s)
     return state.charge < battery.used(working_s) + _TOP_UP_TO * battery.allowance
+
+
+def affords_another_parcel(context: NodeContext, state: VehicleState, end: Cell, tour_s: float) -> bool:
+    """The guard for a robot that has parcels already, and would be rid of those at `end` in so long."""
+    if (battery := context.equipment.battery) is None:
+        return True
+    working_s = tour_s + _any_errand_s(context, end, state.speed_m_s)
+    return state.charge >= battery.used(working_s, LONGEST_DWELL_S) + battery.allowance
+
+
+def less_the_rest(context: NodeContext, state: VehicleState, end: Cell, rest_s: float) -> VehicleState:
+    """The report, less the charge for the rest of a tour, unless the robot can charge on the way."""
+    if (battery := context.equipment.battery) is None or context.floor.carriers_may_charge:
+        return state
+    left = _spare(context, state, end) - battery.used(rest_s)
+    return replace(state, charge=max(left, min(state.charge, _EMPTY)))
+
+
+def _any_errand_s(context: NodeContext, cell: Cell, speed_m_s: float) -> float:
+    """To any chute, and on to a charger. None is farther than by way of an induct station."""
+    floor = context.floor
+    induct = Kind.INDUCT + int(floor.to_inducts[cell].argmin())
+    errand_s = guard.longest_errand_s(floor, context.equipment, context.handling_s, induct, speed_m_s)
+    return context.travel.to_induct_s(cell, induct, speed_m_s) + errand_s
 
 
 def has_topped_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:

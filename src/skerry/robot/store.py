@@ -1,31 +1,38 @@
 """The little that a robot keeps on its disk. It can lose all of it and still finish its job."""
 
+from collections.abc import Container
+
 from msgspec import DecodeError, Struct, field, msgpack
 from msgspec.structs import replace
 
+from skerry.model.equipment import MOST_LOAD_POSITIONS
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 from skerry.net.dock import Grant
 
 _KEY = "pocket"
-_DROPS = 4
+_DROPS = 2 * MOST_LOAD_POSITIONS
+
+
+class _Parcel(Struct, frozen=True):
+    task: str
+    token: str = ""
+    loading: int = 0  # the number of the one for which the token is
+    has_other_chutes: bool = False
+    chute: NodeId | None = None  # in place of the one on its label
+    chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
+    needs_charge: bool = False  # before the robot takes it any farther
 
 
 class _Kept(Struct, frozen=True):
-    task: str = ""
-    token: str = ""
+    parcels: tuple[_Parcel, ...] = ()
     drained: bool = False
     service_version: int = field(default=0, name="notice")
     drops: tuple[Label, ...] = ()
-    has_other_chutes: bool = False  # that task has
-    chute: NodeId | None = None  # to which it has been sent on
-    chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
-    needs_charge: bool = False  # before it takes that parcel any farther
-    loading: int = 0  # the number of the one for which the token is
 
 
 class RobotStore:
-    """Its parcel's token and chute, whether it is drained, and its uncommitted drops."""
+    """Each parcel's token and chute, whether it is drained, and its uncommitted drops."""
 
     def __init__(self, disk: Disk, recorder: Recorder) -> None:
         self._disk = disk
@@ -38,6 +45,8 @@ class RobotStore:
             recorder.count("disk_unreadable")
             self._kept = _Kept()
         self.drops = self._kept.drops  # unloaded, and not known to be in the ledger
+        self.aboard: Container[str] = {parcel.task for parcel in self._kept.parcels}
+        """The tasks whose records are kept when another's is written."""
 
     @property
     def drained(self) -> bool:
@@ -58,36 +67,44 @@ class RobotStore:
         return True
 
     def token(self, task: str, loading: int = 0) -> str:
-        return self._kept.token if (self._kept.task, self._kept.loading) == (task, loading) else ""
+        parcel = self._about(task)
+        return parcel.token if parcel.loading == loading else ""
 
     def keep_grant(self, grant: Grant) -> None:
-        kept = replace(self._about(grant.task), token=grant.token, loading=grant.loading)
-        self._keep(replace(kept, has_other_chutes=grant.has_other_chutes, chutes=grant.chutes))
+        parcel = replace(self._about(grant.task), token=grant.token, loading=grant.loading)
+        self._keep_parcel(replace(parcel, has_other_chutes=grant.has_other_chutes, chutes=grant.chutes))
 
     def chutes(self, task: str) -> tuple[NodeId, ...]:
         return self._about(task).chutes
 
     def has_other_chutes(self, task: str) -> bool:
-        return self._kept.task == task and self._kept.has_other_chutes
+        return self._about(task).has_other_chutes
 
     def chute(self, label: Label) -> NodeId:
         return self._about(label.task).chute or label.eject
 
     def keep_chute(self, task: str, chute: NodeId) -> None:
-        self._keep(replace(self._about(task), chute=chute, has_other_chutes=True))
+        self._keep_parcel(replace(self._about(task), chute=chute, has_other_chutes=True))
 
     def needs_charge(self, task: str) -> bool:
         return self._about(task).needs_charge
 
     def keep_needs_charge(self, task: str, needs_charge: bool) -> None:
         if needs_charge != self.needs_charge(task):
-            self._keep(replace(self._about(task), needs_charge=needs_charge))
+            self._keep_parcel(replace(self._about(task), needs_charge=needs_charge))
 
-    def _about(self, task: str) -> _Kept:
-        if self._kept.task == task:
-            return self._kept
-        kept = self._kept
-        return _Kept(task, drained=kept.drained, service_version=kept.service_version, drops=kept.drops)
+    def _about(self, task: str) -> _Parcel:
+        for parcel in self._kept.parcels:
+            if parcel.task == task:
+                return parcel
+        return _Parcel(task)
+
+    def _keep_parcel(self, parcel: _Parcel) -> None:
+        if parcel not in self._kept.parcels:
+            others = (
+                one for one in self._kept.parcels if one.task != parcel.task and one.task in self.aboard
+            )
+            self._keep(replace(self._kept, parcels=(*others, parcel)))
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._committed:  # the station's message can overtake the vehicle's report

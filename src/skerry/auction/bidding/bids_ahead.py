@@ -1,8 +1,9 @@
 """A station ties its parcels to the bids that robots have made ahead for them.
 
 A robot's intent fills the rest of its bundle with *bids ahead*: bids for the next parcels of the station that
-it is bound for. The first is priced at its time of arrival, and each later one a round trip after the one
-before, at its own speed. To *tie* a parcel is to write such a bid into its record, with the robot's own price
+it is bound for. The first is priced at its time of arrival. Each later one is a handling time after the
+one before while the robot has a free position, and else a round trip at its own speed.
+To *tie* a parcel is to write such a bid into its record, with the robot's own price
 and lease (`bid_leases`). A new parcel is listed tied to the best bid, so the fleet hears one record instead
 of an offer and a scramble.
 
@@ -12,6 +13,7 @@ together may leave in any order (`pickup_order`), so there a robot that overtake
 """
 
 from collections.abc import Sequence
+from functools import reduce
 from typing import NamedTuple
 
 from skerry.auction.bidding.config import HELD_UP_S, BiddingConfig
@@ -172,9 +174,10 @@ class BidsAhead:
             return None
         remaining_s = intent.remaining_s(logical_now_s)
         cost_s = max(HELD_UP_S if context.equipment.is_solid and not halted else 0.0, remaining_s)
-        for parcel in earlier:
-            at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
-            cost_s = at_dock.after(parcel).cost_s(context.me)
+        if earlier:
+            dock, positions = context.floor.cell_of(context.me), context.positions_of(intent.robot)
+            at_dock = Trips(context, dock, cost_s, intent.speed_m_s, positions)
+            cost_s = reduce(Trips.after, earlier, at_dock).cost_s(context.me)
         precedence = _IN_THE_BAY - intent.place if intent.place else -remaining_s
         return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), precedence, intent.robot, expiry)
 

@@ -6,6 +6,8 @@ hidden Markov model: arrivals are Poisson, and now and then the rate is drawn af
 other stations. A steady rate is thus averaged over a long time, and a jump is still noticed within a few
 parcels.
 
+The station advertises its rate and its waiting parcels as the robots that they call for (`load_sizes`).
+
 A station's *stock* is the surplus that it expects soon. Robots move only to near stations, and only for a
 margin, so a whole wall could stay a little short while another had robots to spare. So each station
 advertises a *weight* for its values, which is the higher the less stock there is in its part of the floor.
@@ -22,6 +24,7 @@ from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.charge_price import ChargePrice
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.load_sizes import LoadSizes
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
 from skerry.auction.trip_times import Trips, nearest
@@ -82,6 +85,7 @@ class DemandAdvertiser:
         battery = context.equipment.battery
         self._price = ChargePrice(adverts, battery.used(config.charge_slack_s)) if battery else None
         self._special = SpecialDemand(config.steady_s)
+        self.loads = LoadSizes(context)
         self._arrivals = self._special_said = 0
         self._last: StationDemand | None = None
         self._counted_s = -math.inf
@@ -118,6 +122,7 @@ class DemandAdvertiser:
             parcels = list({parcel.requires: parcel for parcel in sorted(parcels)}.values())  # the oldest
         docked, stopped = self._roll_call(logical_now_s)
         special = sum(parcel.requires > 0 for parcel in parcels)
+        wanted = special + self.loads.robots_for(len(parcels) - special, logical_now_s)
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
         if (
             last
@@ -128,9 +133,9 @@ class DemandAdvertiser:
         ):
             inbound = adverts.inbound(self._me).values()
             arrived = sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound)
-            if len(docked) - len(parcels) == last.surplus + arrived:
+            if len(docked) - wanted == last.surplus + arrived:
                 return False
-        demand = self._demand(parcels, docked, max(0.0, elapsed_s), logical_now_s)
+        demand = self._demand(parcels, docked, wanted, max(0.0, elapsed_s), logical_now_s)
         if is_blocked:
             demand = demand._replace(rate=0.0, log_weight=-_MOST_LOG_WEIGHT)
         self._last = demand._replace(stopped=stopped)
@@ -156,17 +161,23 @@ class DemandAdvertiser:
         return docked, next(iter(stopped), NOBODY)
 
     def _demand(
-        self, parcels: Sequence[OnBelt], docked: list[NodeId], elapsed_s: float, logical_now_s: float
+        self,
+        parcels: Sequence[OnBelt],
+        docked: list[NodeId],
+        wanted: int,
+        elapsed_s: float,
+        logical_now_s: float,
     ) -> StationDemand:
         demands = self._adverts.demands
         others = [demands[induct] for induct in self._near[1:] if induct in demands]
-        usual_rate = fmean([USUAL_RATE, *(other.rate for other in others)])
+        size = self.loads.usual
+        usual_rate = size * fmean([USUAL_RATE, *(other.rate for other in others)])
         capabilities = list(map(self._context.capabilities.of, docked))
         demand = StationDemand(
             self._me,
             self._adverts.next_stamp_s(self._me, logical_now_s),
-            self._estimator.update(self._arrivals, elapsed_s, usual_rate),
-            surplus=len(docked) - len(parcels),
+            self._estimator.update(self._arrivals, elapsed_s, usual_rate) / size,
+            surplus=len(docked) - wanted,
             waited_s=max((parcel.waited_s for parcel in parcels), default=0.0),
             docked=len(docked),
             log_price=self._price.log_price(logical_now_s) if self._price else 0.0,

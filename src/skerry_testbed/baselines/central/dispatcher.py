@@ -213,4 +213,6 @@ class Dispatcher:
         if since_s > STATION_SILENCE_S:
             return None
         busy_s = [max(0.0, busy_s - since_s) for busy_s in report.busy_s]
-        return Queue([waited_s + since_s for waited_s in report.waited_s], busy_s, report.requires)
+        return Queue(
+            [waited_s + since_s for waited_s in report.waited_s], busy_s, report.requires, report.further_s
+        )

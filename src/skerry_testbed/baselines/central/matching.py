@@ -1,7 +1,8 @@
 """Which robot goes to which station: an optimal assignment of robots to *turns* at the docks.
 
-A station's k-th turn loads its k-th parcel, which may be waiting or yet to come. A robot that can take that
-turn from time `a` on is worth the waiting that it prevents:
+A station's k-th turn loads its k-th parcel, which may be waiting or yet to come. Where robots take several,
+stations report only the first of each load. A robot that can take that turn from time `a` on is worth the
+waiting that it prevents:
 
     worth(a) = the integral from a on of  weight(t) x E[pain of the k-th parcel at t]  dt
 
@@ -80,6 +81,7 @@ class Queue(NamedTuple):
     waited_s: Sequence[float]
     busy_s: Sequence[float]  # for each berth
     requires: Sequence[int] = ()  # for each parcel
+    further_s: float = 0.0  # what a robot's further parcels add to its turn
 
 
 class Turn(NamedTuple):
@@ -184,9 +186,9 @@ class Matcher:
             worth = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
             rounds, berths = np.divmod(np.arange(len(worth)), len(queue.busy_s))
-            opens_s = (np.take(queue.busy_s, berths) + self._cycle_s * rounds - self._in_line_s).astype(
-                np.intp
-            )
+            opens_s = (
+                np.take(queue.busy_s, berths) + (self._cycle_s + queue.further_s) * rounds - self._in_line_s
+            ).astype(np.intp)
             useful_from = np.clip(seconds, opens_s[:, None], None).clip(max=_HORIZON_S - 1)
             rows.append(np.take_along_axis(worth, useful_from, axis=1))
             turns += [Turn(station, place) for place in range(len(worth))]

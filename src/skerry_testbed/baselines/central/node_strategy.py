@@ -4,11 +4,13 @@ Every report is complete and is repeated each BEAT_S, so silence means that a no
 and neither end has anything to catch up on afterwards. The link is perfect, so frames are not sealed.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import islice
 from math import inf
 
 from msgspec import Struct, msgpack
 
+from skerry.auction.rebalancing.load_sizes import LoadSizes
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout.capacity import cycle_s, usual_pace
 from skerry.model.equipment import Equipment
@@ -38,12 +40,13 @@ class CentralRobotReport(Struct, frozen=True, array_like=True, tag=0):
 
 class CentralStationReport(Struct, frozen=True, array_like=True, tag=1):
     induct: NodeId
-    arrivals: int  # since the last report
+    arrivals: float  # since the last report; like the tasks, only as many as call for a robot each
     task_keys: list[int]  # in the order in which they will go
     waited_s: list[float]  # for each task
     busy_s: list[float]  # until each berth is free, the soonest first
     requires: list[int] = []  # for each task
     required: list[int] = []  # by each of the arrivals that has requirements
+    further_s: float = 0.0  # what a robot's further parcels add to its turn in a berth
 
 
 encode = msgpack.Encoder().encode
@@ -146,6 +149,7 @@ class CentralAuctioneer(_NoDockSync):
         self._context = context
         self._radio = radio
         self._parcels: dict[str, _Parcel] = {}
+        self._loads = LoadSizes(context)
         self._last_task_key = 0
         self._arrivals = 0
         self._required: list[int] = []
@@ -166,7 +170,7 @@ class CentralAuctioneer(_NoDockSync):
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         if old := self._parcels.get(task):
             task_key = old.task_key
-            self.close(task, now)
+            self._forget(task, now)
         else:
             task_key = self._last_task_key = self._last_task_key + 1
             self._context.recorder.task_key(task_key, task)
@@ -177,6 +181,11 @@ class CentralAuctioneer(_NoDockSync):
         self._report_at = now
 
     def close(self, task: str, now: float) -> None:
+        if (robot := self.claimant(task)) is not None:
+            self._loads.on_loaded(robot, now)
+        self._forget(task, now)
+
+    def _forget(self, task: str, now: float) -> None:
         if parcel := self._parcels.pop(task, None):
             self._report_at = now
             if parcel.awarded_to is not None:
@@ -222,15 +231,24 @@ class CentralAuctioneer(_NoDockSync):
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if now >= self._report_at:
-            parcels = [self._parcels[task] for task in self._waiting()[:MOST_PARCELS]]
+            parcels, loads = list(islice(self._firsts_of_loads(now), MOST_PARCELS)), self._loads
             task_keys, waited_s = [p.task_key for p in parcels], [max(0.0, now - p.rank_s) for p in parcels]
             busy_s = [max(0.0, until - now) for until in self._busy_until]
             queue = task_keys, waited_s, busy_s, [parcel.requires for parcel in parcels]
-            report = CentralStationReport(self._context.me, self._arrivals, *queue, self._required)
+            arrivals, further_s = self._arrivals / loads.usual, (loads.full - 1) * self._context.handling_s
+            report = CentralStationReport(self._context.me, arrivals, *queue, self._required, further_s)
             self._radio.send(encode(report))
             self._arrivals, self._required = 0, []
             self._report_at = now + BEAT_S
         return self._report_at
+
+    def _firsts_of_loads(self, now: float) -> Iterator[_Parcel]:
+        """The waiting parcels that each call for one more robot."""
+        ordinary, robots_for = 0, self._loads.robots_for
+        for parcel in map(self._parcels.__getitem__, self._waiting()):
+            ordinary += not parcel.requires
+            if parcel.requires or robots_for(ordinary, now) > robots_for(ordinary - 1, now):
+                yield parcel
 
     def _waiting(self) -> list[str]:
         tasks = (task for task, parcel in self._parcels.items() if parcel.awarded_to is None)
