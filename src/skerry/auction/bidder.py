@@ -110,9 +110,8 @@ class DefaultBidder(BidderSteps):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
         else:
             is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
-            is_loaded |= availability.aboard > before.aboard > 0 or bool(
-                before.stay and not availability.stay
-            )
+            if before.stay:
+                is_loaded |= availability.aboard > before.aboard or availability.stay is None
             has_moved_up = self._planner.place(availability) != self._planner.place(before)
             is_changed = availability.available != before.available or availability.docking != before.docking
             if is_loaded or has_moved_up or is_changed or availability.waits_unseen != before.waits_unseen:

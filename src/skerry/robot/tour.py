@@ -52,10 +52,8 @@ class Tour:
 
     def on_vehicle(self, reported: VehicleState) -> None:
         self._match([load.label for load in reported.loads])
-        if (
-            reported.handling
-            and self._context.station_at(reported.cell) not in self._context.floor.induct_ids
-        ):
+        context = self._context
+        if reported.handling and context.station_at(reported.cell) not in context.floor.induct_ids:
             # After a restart, a chute may take another parcel than the first.
             lifted = [load.label for load in reported.loads if load.is_lifted]
             self._courses.sort(key=lambda course: course.label not in lifted)
@@ -120,11 +118,8 @@ class Tour:
             return False
         is_turned_back = first.is_waiting or first.neighbour is not None
         is_near = state.goal is not None and state.to_go_s is not None and state.to_go_s < _NEAR_S
-        if (
-            is_turned_back
-            or state.cell == floor.cell_of(first.drop_off)
-            or (is_near and not first.needs_charge)
-        ):
+        is_there = is_near or state.cell == floor.cell_of(first.drop_off)
+        if is_turned_back or (is_there and not first.needs_charge):
             self._turn_began_at = min(self._turn_began_at, now)
         is_untried = other not in self._put_off
         if now < (ends_at := self._turn_began_at + (_FIRST_TURN_S if is_untried else _TURN_S)):
