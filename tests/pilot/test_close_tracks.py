@@ -7,7 +7,6 @@ from skerry_testbed.fuzz.lif_sketch import Sketch
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
-from tests.known_issues import expect, known_issue
 from tests.pilot.test_pilot import TOML, run
 
 
@@ -52,6 +51,5 @@ def test_vehicles_on_tracks_that_are_a_metre_apart_never_touch():
     assert contacts(1.0) == []
 
 
-@known_issue(2770, "a vehicle drifts sideways into the corner of a neighbour that has half turned")
 def test_vehicles_on_tracks_that_only_just_let_one_turn_never_touch():
-    expect(not (found := contacts(0.85)), found)
+    assert contacts(0.85) == []

@@ -158,7 +158,7 @@ def test_a_beacon_keeps_its_times_across_two_clocks_and_a_malformed_one_is_ignor
 @pytest.mark.parametrize(
     ("key", "complaint"),
     [
-        ("front_m = 0.1", "scanner.front_m: expected more than 0.153"),
+        ("front_m = 0.1", "scanner.front_m: expected more than 0.167"),
         ("side_m = 0", "could keep apart only below 1 cm/s"),
         ("side_m = 0.3", "scanner.side_m: vehicles in neighbouring cells would stop each other"),
     ],

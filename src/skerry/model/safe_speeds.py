@@ -15,7 +15,8 @@ f - L(u) short of it, and the other covers at most D(u) meanwhile. So D(u) + L(u
 
 **Across a lane,** at an angle a between the two headings. Let x be the distance from the creeper's middle to
 the point where the middles' lines cross. Its two front corners are then x sin a - h (sin a +- cos a) from the
-lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself.
+lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself, but
+for a drift that the margins s and `Scanner.drift_m` cover.
 
 1. The creep begins where the nearer corner enters the lane's field, which is h + s from the lane's line.
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
@@ -87,10 +88,10 @@ class SafeSpeeds:
         sheet = self.scanner
         if sheet.order_s[0] > sheet.order_s[1]:
             raise BadInput("scanner.order_s: expected [soonest, latest]")
-        if sheet.front_m * _USED <= sheet.sweep_m:
+        if sheet.front_m <= (least_m := (sheet.sweep_m + sheet.drift_m) / _USED):
             raise BadInput(
-                f"scanner.front_m: expected more than {sheet.sweep_m / _USED:.3f}, since the corners of a "
-                "vehicle that turns on the spot would hit one that has stopped so close behind it"
+                f"scanner.front_m: expected more than {least_m:.3f}, since a vehicle could not turn on the "
+                "spot while another has stopped so close behind it"
             )
         if self.top_m_s < _SLOWEST_M_S or self.reverse_m_s < _SLOWEST_M_S:
             raise BadInput(

@@ -5,6 +5,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+DRIFT = 0.02
+"""A vehicle's error of position changes by at most so many metres for each that it drives."""
+
 _Metres = Annotated[float, Meta(ge=0, le=5)]
 _Seconds = Annotated[float, Meta(ge=0, le=60)]
 
@@ -29,6 +32,12 @@ class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def sweep_m(self) -> float:
         """By so much its corners reach beyond its sides, as it turns on the spot."""
         return self.body_m * (sqrt(2) - 1) / 2
+
+    @property
+    def drift_m(self) -> float:
+        """By so much a vehicle may drift towards a corner that is beside it, where its scanner doesn't look.
+        So the circle that a vehicle checks before a turn has to be this much wider than its corners sweep."""
+        return min(DRIFT * self.body_m, 2 * self.position_error_m)
 
 
 class ScannerSettings(Scanner, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from random import Random
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.orders import NO_ORDER, REAR_M, REVERSE_M_S, SLIGHT_BEND_RAD, Point, Progress
-from skerry.model.scanner import Scanner
+from skerry.model.scanner import DRIFT, Scanner
 from skerry_testbed.world.squares import Square, Squares
 
 _LONGEST_TICK_S, _SHORTEST_TICK_S = 0.05, 0.01
@@ -20,7 +20,7 @@ _WARNING_M = 0.05  # the warning field stops it this far before a body would be 
 _SPARE_M = 0.002  # what it keeps between a body and the protective field as it closes up
 _LEAST_M = 0.001  # a shorter edge has no direction
 _LEAST_M_S = 1e-4  # rounding must not leave a vehicle rolling
-_DRIFT = 0.02  # of its error, in metres a metre
+_DRIFT = DRIFT  # as a C number
 _ROUNDING = 1e-9
 _INFINITY = inf  # as a C number
 _SLIGHT_BEND_RAD = SLIGHT_BEND_RAD + _ROUNDING

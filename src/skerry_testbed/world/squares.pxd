@@ -14,7 +14,7 @@ cdef class Square:
 cdef class Squares:
     cdef public double half, radius
     cdef public Square seen
-    cdef double _bucket_m
+    cdef double _bucket_m, _margin_m
     cdef long long _size
     cdef list _buckets
 

@@ -33,12 +33,14 @@ class Square:
 
 
 class Squares:
-    def __init__(self, side_m: float, count: int) -> None:
+    def __init__(self, side_m: float, count: int, margin_m: float = 0.0) -> None:
+        """A square that is to turn needs its circle and `margin_m` around that."""
         self.half = side_m / 2
         self.radius = side_m * _HALF_DIAGONAL
         """Of the circle that a square sweeps as it turns."""
         self.seen: Square | None = None
         """The nearest body that the last question found."""
+        self._margin_m = margin_m + _CLEARANCE_M
         self._bucket_m = _BUCKET_BODIES * side_m
         self._size = 8 * count + 3
         self._buckets: list[list[Square]] = [[] for _ in range(self._size)]
@@ -82,7 +84,7 @@ class Squares:
     def in_the_circle(self, me: Square, reach_m: float) -> Square | None:
         """A body that is in the circle which this square sweeps. A body that turns counts with its own
         circle. With `reach_m`, so does one from that far away which couldn't stop before the circle."""
-        radius = self.radius + _CLEARANCE_M
+        radius = self.radius + self._margin_m
         around = 2 * radius + reach_m
         for row in range(self._index(me.y - around), self._index(me.y + around) + 1):
             for column in range(self._index(me.x - around), self._index(me.x + around) + 1):

@@ -9,12 +9,13 @@ from operator import sub
 
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
-from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Order, Point, Progress
+from skerry.model.orders import ON_A_POINT_M, REAR_M, SLIGHT_BEND_RAD, Order, Point, Progress
 from skerry.model.ports import Route
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
 _JUST_ON_M = 0.96 * ON_A_POINT_M
+_REAR_USED_M = 0.9 * REAR_M
 _LEAST_BEND_RAD = 0.02
 _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
@@ -36,8 +37,10 @@ class Base:
         self._end = 0j  # where the base ends
         self._heading = 0.0  # there
         self._may_be_met = True  # head on, as it comes to the end of its base
+        self._run_up_m = 0.0  # that it will have driven forwards by then, since it last stood
         self._creep_end = Point(0.0, 0.0, 0)
         self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
+        self._turn_ends = 0  # the number of the last point of its last turn
 
     @property
     def end_cell(self) -> Cell:
@@ -64,6 +67,7 @@ class Base:
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
+            self._run_up_m = 0.0
         self.steps = len(middles)
         return self.steps < before
 
@@ -77,12 +81,14 @@ class Base:
         if self.is_over:
             start = Point(self._end.real, self._end.imag, cell)
             self.order, self.is_over = Order(self.holder.new_order(), (start,)), False
-            self.last_point = self._creep_ends = 0
+            self.last_point = self._creep_ends = self._turn_ends = 0
 
     def add_step(self, profile: Profile, *, is_crossed: bool) -> None:
         """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
         origin, goal = self.next_step
-        if self.has_to_turn and self.limits.backs_within_m == inf:
+        if self.has_to_turn and (
+            self.limits.backs_within_m == inf or abs(self._turn_rad()) <= SLIGHT_BEND_RAD
+        ):
             self.add_turn()
         bend_rad = abs(self._turn_rad()) if is_crossed else 0.0
         if _LEAST_BEND_RAD < bend_rad <= SLIGHT_BEND_RAD and profile[0][0] > 2 * _BEND_M:
@@ -100,6 +106,7 @@ class Base:
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
         self.steps += 1
+        self._run_up_m += left_m
         self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
         self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
 
@@ -109,6 +116,7 @@ class Base:
         It checks its circle as it begins each part of a turn, so the parts are small where another may back
         into the circle. Where another may drive through it, the turn ends once a corner has swung out."""
         turn_rad, paths, speeds = self._turn_rad(), self._passing_by, self.limits.speeds
+        self._run_up_m = 0.0
         is_whole = not paths and self.limits.backs_within_m < inf
         parts = 1 if is_whole else ceil(abs(turn_rad) / speeds.turn_step_rad)
         least = [breadth(self._heading - path) for path in paths]
@@ -122,6 +130,7 @@ class Base:
                 return
             self._heading, least = heading, list(map(min, least, breadths))
             self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=heading))
+            self._turn_ends = self.last_point
 
     def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
         """To which a vehicle on this cell's middle can back without turning, if it may."""
@@ -143,7 +152,7 @@ class Base:
         aside_m = ((self._end - middle) / facing).imag
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
-        self._may_be_met = True
+        self._may_be_met, self._run_up_m = True, 0.0
 
     def add_closing_up(self) -> None:
         """Has the vehicle creep on until it only just counts as being on the first cell of its way."""
@@ -165,9 +174,25 @@ class Base:
     def has_to_turn(self) -> bool:
         """On the spot at the end of its base, for the next step."""
         turn_rad = abs(self._turn_rad())
-        return turn_rad > SLIGHT_BEND_RAD or (
-            turn_rad > self.limits.speeds.turn_step_rad and bool(self._passing_by)
+        return (
+            turn_rad > SLIGHT_BEND_RAD
+            or self._swings_too_far(turn_rad, self._run_up_m)
+            or (turn_rad > self.limits.speeds.turn_step_rad and bool(self._passing_by))
         )
+
+    def would_swing_out(self, progress: Progress) -> bool:
+        """Whether a vehicle that stands on a middle has a step released that begins with too wide a roll."""
+        run = self.limits.middle(self.way[min(self.steps, 1)]) - complex(progress.x_m, progress.y_m)
+        turn_rad = abs(remainder(phase(run) - progress.heading_rad, tau))
+        may_roll = (
+            progress.passed >= self._turn_ends and abs(run) > 2 * ON_A_POINT_M and turn_rad <= SLIGHT_BEND_RAD
+        )
+        return may_roll and self._swings_too_far(turn_rad, 0.0)
+
+    def _swings_too_far(self, bend_rad: float, run_up_m: float) -> bool:
+        """A roll checks no circle, and swings a rear corner out. While a vehicle stands, another may be as
+        close behind it as a rear field allows, since either of them may have backed up."""
+        return (breadth(bend_rad) - 1) * self.limits.speeds.scanner.body_m / 2 > _REAR_USED_M + run_up_m
 
     @property
     def pauses_to_turn(self) -> bool:

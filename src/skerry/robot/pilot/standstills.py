@@ -125,7 +125,7 @@ class Standstills:
         behind, ahead = base.ends_of_its_step(cell, progress)
         if behind == ahead:
             if alarm.is_past(since + _BARRED_S):
-                self._on_held_up(cell)
+                self._on_held_up(cell, progress)
         elif self.backs:
             if alarm.is_past(since + _BACKS_FOR_S * self._patience):
                 self.cancel()
@@ -137,12 +137,13 @@ class Standstills:
         elif alarm.is_past(since + _BARRED_S):
             self._on_nearly_there(ahead)
 
-    def _on_held_up(self, cell: Cell) -> None:
+    def _on_held_up(self, cell: Cell, progress: Progress) -> None:
         """It keeps one step released, so that it goes on as soon as the way is clear."""
         base = self._base
         if not self.backs:
             self.barred_before |= dict.fromkeys(base.onward_from(cell)[1:2], self._alarm.now)
-        if base.steps > 1 or base.way[0] != cell or self.backs or base.holder.delays_a_call:
+        is_one_step = base.steps <= 1 and base.way[0] == cell and not self.backs
+        if not is_one_step or base.holder.delays_a_call or base.would_swing_out(progress):
             self.cancel()
         elif not self.is_held_up:
             self.is_held_up = True
