@@ -1,7 +1,5 @@
 # 2770: a vehicle with a scanner drifts into a neighbour that has half turned
 
-**Open.**
-
 **How it showed.** In 1 of 160 runs of `tests/pilot/wandering.py`, a vehicle drifted 2 mm into a half-turned neighbour, on tracks that were 0.91 m apart. That breaks promise 9.
 The seed was not kept, and 172 more runs on random tracks had no contact. So a layout was built for it, on which 14 default vehicles turn round beside each other on two parallel tracks, for 300 s and with no radio.
 
@@ -17,5 +15,9 @@ It takes tracks whose distance is, within the errors of position, `body_m` and t
 
 **Test.** `tests/pilot/test_close_tracks.py`.
 
-**What might fix it.** A margin in `Limits._unseen_paths` would not, since it only adds pauses, and a pilot can't know the true gap.
-Refusing such layouts would refuse every fork, whose tracks pass through that distance as they part. The vehicle's own check of its circle needs a margin for the drift over one body's length, or pilots must not turn near such a track.
+**Fix.** The circle that a vehicle checks has to be wider than its corners sweep, by what a neighbour can drift over one body's length (`Scanner.drift_m`, 1.4 cm by default). **This is a new assumption about the vehicle, and no rule of the pilot.**
+The manual states it, the test bed's vehicle keeps it, and a data sheet whose `front_m` would leave a follower inside that circle is refused. The test bed's circle had a margin of 2 mm, while its other fields had 3 to 25 cm.
+There was no contact in 48 runs on tracks that were 0.84 to 0.87 m apart. The margin covers one pass along the corner, and not a vehicle that shunts to and fro beside one that stays half turned.
+
+**What would not work.** A pilot can't know the true gap, so more pauses don't help. Refusing such layouts would refuse every fork, whose tracks pass through that distance as they part.
+A probe with the front field misses a neighbour that ends just behind the corner. Moving aside before the turn fails between two such tracks.

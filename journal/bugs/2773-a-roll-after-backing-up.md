@@ -1,7 +1,5 @@
 # 2773: a vehicle that rolls off a bend touches the one behind it
 
-**Open.**
-
 **How it showed.** At 0aa28c74, seed 1017 of `tests/pilot/wandering.py` on tracks had a contact, against promise 9. That run is clean since the timing moved, but 3 of 50 other walks of 40 s on its floor have the same contact.
 The vehicles have the default data sheet, accelerate at 0.5 m/s², and turn in no time. Rings with bends of 22.5° and edges of 1 to 2 m had no contact in 112 runs.
 
@@ -10,4 +8,5 @@ It then drove on. A vehicle rolls through a bend of up to 25° without checking 
 
 **Test.** `tests/pilot/test_a_roll_after_backing_up.py`.
 
-**What might fix it.** `Base.has_to_turn` could ask for a turn on the spot, which checks the circle, for any bend after a reverse. That was not tried.
+**Fix.** Either of two vehicles may have backed up, so the rule holds for every start from rest. `Base.has_to_turn` orders a turn on the spot, which checks the circle, if the roll would swing a corner further than the rear field and the metres driven since the stand allow. For the default vehicle that is any bend of over 5°.
+A vehicle that is held up on a middle cancels a step that would begin with such a roll. None of the 50 walks has a contact now, and neither have 50 on other floors.

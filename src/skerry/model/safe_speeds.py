@@ -98,6 +98,12 @@ class SafeSpeeds:
                 "scanner: these vehicles could keep apart only below 1 cm/s. Expected a larger side_m and "
                 "front_m, a shorter response_s, or a lower top speed"
             )
+        if self.top_m_s < sheet.top_m_s / 2:
+            raise BadInput(
+                f"scanner: these vehicles would keep apart only at {self.top_m_s:.2f} m/s, and not at "
+                f"{sheet.top_m_s:g}, since they could speed up through front_m before they respond. Expected "
+                "a larger front_m, a warning field, or a lower acceleration or top speed"
+            )
         needed_m = sheet.body_m + sheet.side_m + 2 * sheet.position_error_m
         if grid_m is not None and needed_m >= grid_m:
             raise BadInput(
