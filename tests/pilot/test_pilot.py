@@ -159,6 +159,7 @@ def test_a_beacon_keeps_its_times_across_two_clocks_and_a_malformed_one_is_ignor
     ("key", "complaint"),
     [
         ("front_m = 0.1", "scanner.front_m: expected more than 0.167"),
+        ("warning_field = false\nresponse_s = 0.2", "would keep apart only at 0.43 m/s, and not at 1.5"),
         ("side_m = 0", "could keep apart only below 1 cm/s"),
         ("side_m = 0.3", "scanner.side_m: vehicles in neighbouring cells would stop each other"),
     ],

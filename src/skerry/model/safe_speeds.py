@@ -98,7 +98,7 @@ class SafeSpeeds:
                 "scanner: these vehicles could keep apart only below 1 cm/s. Expected a larger side_m and "
                 "front_m, a shorter response_s, or a lower top speed"
             )
-        if self.top_m_s < sheet.top_m_s / 2:
+        if self.is_halved:
             raise BadInput(
                 f"scanner: these vehicles would keep apart only at {self.top_m_s:.2f} m/s, and not at "
                 f"{sheet.top_m_s:g}, since they could speed up through front_m before they respond. Expected "
@@ -110,6 +110,11 @@ class SafeSpeeds:
                 f"scanner.side_m: vehicles in neighbouring cells would stop each other. Expected cells of "
                 f"more than {needed_m:g} m, which is body_m, side_m and twice position_error_m"
             )
+
+    @property
+    def is_halved(self) -> bool:
+        """The top speed is below half of the data sheet's."""
+        return self.top_m_s < self.scanner.top_m_s / 2
 
     @property
     def swing_m(self) -> float:

@@ -25,6 +25,7 @@ from skerry_testbed.world.scenario import FaultSpec, RadioSpec, Scenario
 SCANNER_SEEDS = range(37_100_000, 38_000_000)
 
 _FASTEST_M_S = 2.0  # the plain cases' vehicles are faster than real ones
+_SLOW_M_S = 1.0
 _LEAST_CREEP_M_S = 0.1
 _DRAIN_S = 1800.0  # a vehicle whose plan is not confirmed takes five minutes for 50 m
 
@@ -74,7 +75,7 @@ def with_scanners(case: Case, rng: Random) -> Case:
 
 
 def with_a_data_sheet(scenario: Scenario, rng: Random, grid_m: float | None = None) -> Scenario:
-    """One that is accepted, on tracks or on a grid of such cells."""
+    """One that is accepted at a low top speed, on tracks or on a grid of such cells."""
     usual = Scanner(warning_field=rng.random() < 0.7)
     if rng.random() < 0.5:
         return replace(scenario, scanner=usual)
@@ -90,9 +91,10 @@ def with_a_data_sheet(scenario: Scenario, rng: Random, grid_m: float | None = No
             order_s=rng.choice(((0, 0), (0.1, 0.3), (0.05, 1))),
             position_error_m=rng.choice((0, 0.02, 0.03)),
         )
+        slow = replace(scenario.fleet, speed_m_s=(_SLOW_M_S, _SLOW_M_S))
         with suppress(BadInput):
-            SafeSpeeds.of((drawn := replace(scenario, scanner=scanner)).equipment()).check(grid_m)
-            return drawn
+            SafeSpeeds.of(replace(scenario, scanner=scanner, fleet=slow).equipment()).check(grid_m)
+            return replace(scenario, scanner=scanner)
 
 
 def _slow_enough(scenario: Scenario) -> Scenario:
@@ -101,6 +103,6 @@ def _slow_enough(scenario: Scenario) -> Scenario:
     while True:
         fleet = replace(scenario.fleet, speed_m_s=(top_m_s * slowest_m_s / drawn_m_s, top_m_s))
         speeds = SafeSpeeds.of((scenario := replace(scenario, fleet=fleet)).equipment())
-        if min(speeds.creep().limit_m_s, speeds.against_a_lane_m_s) >= _LEAST_CREEP_M_S or top_m_s < 1:
+        if (speeds.crawl_m_s >= _LEAST_CREEP_M_S and not speeds.is_halved) or top_m_s < _SLOW_M_S:
             return scenario
         top_m_s *= 0.85
