@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from skerry.floors.floor import map_text, parse_floor
 from skerry.floors.layout import layout_of
 from skerry.model.errors import BadInput
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry_testbed.checker.evidence.contacts import find_contacts
 from skerry_testbed.fuzz.lif_cases import draw_sketch
 from skerry_testbed.fuzz.scanner_cases import with_a_data_sheet
@@ -29,6 +30,9 @@ def drawn(seed, *, on_tracks):
             fleet = replace(scenario.fleet, speed_m_s=(top_m_s / rng.choice((1, 2)), top_m_s))
             fleet = replace(fleet, accel_m_s2=rng.choice((0, 0.5, 2, 2)), turn_s=rng.choice((0, 0.5, 1)))
             scenario = with_a_data_sheet(replace(scenario, fleet=fleet), rng)
+            safe_m_s = SafeSpeeds.of(scenario.equipment()).top_m_s
+            if safe_m_s < top_m_s / 2:  # such a data sheet is refused unless it states the lower speed
+                fleet = replace(fleet, speed_m_s=(min(fleet.speed_m_s[0], safe_m_s), safe_m_s))
             floor = draw_sketch(rng, ["pick", "drop"]).floor() if on_tracks else draw_grid(rng, LIKE)
             robots = min(40, 2 + int(floor.reachable.sum()) // 8)
             setup = FleetSetup(replace(scenario, fleet=replace(fleet, robots=robots)), floor)
