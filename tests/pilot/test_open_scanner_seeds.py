@@ -12,7 +12,6 @@ from tests.known_issues import expect, known_issue
     "seed",
     [
         pytest.param(37400236, marks=known_issue(2501, "a robot that starts out of range crawls")),
-        
     ],
 )
 def test_the_seed_keeps_promise_7(seed):

@@ -56,7 +56,7 @@ class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     line: Annotated[int, Meta(ge=0, le=1000)] = 8  # cells at an induct station, where the floor has room
     # The top speed of the slowest vehicle. Lights leave it the time to clear a passage. Unset means 1.5.
-    slowest_m_s: _Positive | UnsetType = UNSET
+    slowest_m_s: Annotated[float, Meta(ge=0.01, le=1e7)] | UnsetType = UNSET
 
 
 class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -49,6 +49,14 @@ def check_traffic(floor: Floor, settings: Settings) -> None:
         raise BadInput("equipment.scanner: expected [equipment.traffic] too, or nothing keeps vehicles apart")
 
 
+def lowered_top_m_s(settings: Settings) -> float | None:
+    """The speed to which vehicles with scanners are held, if that is below their data sheet's."""
+    if not settings.has_scanners or (sheet := settings.equipment.scanner) is UNSET:
+        return None
+    top_m_s = SafeSpeeds.of(settings.equipment).top_m_s
+    return top_m_s if top_m_s < sheet.top_m_s else None
+
+
 def with_traffic_control(plan: SitePlan) -> SitePlan:
     """For a node that finds real vehicles, although its plan was signed without them. The node adds what
     `skerry plan apply` would."""
