@@ -329,6 +329,8 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "floor.tile", "[1, 1] with a LIF layout"
     if scenario.fleet.speed_m_s[0] > scenario.fleet.speed_m_s[1]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
+    if scenario.traffic and scenario.fleet.speed_m_s[0] < 0.01:
+        yield "fleet.speed_m_s", "at least 0.01 with [traffic], since lights are timed for the slowest"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
     if stand := scenario.stand:
