@@ -46,7 +46,7 @@ from msgspec import UNSET, structs
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.orders import REAR_M, REVERSE_M_S
-from skerry.model.scanner import Scanner
+from skerry.model.scanner import ScannerSettings
 
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
 _LEAST_KEPT = 0.25  # of the margin f
@@ -68,7 +68,7 @@ class Creep(NamedTuple):
 class SafeSpeeds:
     """A speed is 0 if the scanner has no margin for it. Such vehicles must never meet in that way."""
 
-    scanner: Scanner
+    scanner: ScannerSettings
     top_m_s: float  # of the fastest vehicle on the floor
     accel_m_s2: float  # of the quickest
 
