@@ -15,7 +15,8 @@ f - L(u) short of it, and the other covers at most D(u) meanwhile. So D(u) + L(u
 
 **Across a lane,** at an angle a between the two headings. Let x be the distance from the creeper's middle to
 the point where the middles' lines cross. Its two front corners are then x sin a - h (sin a +- cos a) from the
-lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself.
+lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself, but
+for a drift that the margins s and `Scanner.drift_m` cover.
 
 1. The creep begins where the nearer corner enters the lane's field, which is h + s from the lane's line.
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
@@ -45,7 +46,7 @@ from msgspec import UNSET, structs
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.orders import REAR_M, REVERSE_M_S
-from skerry.model.scanner import Scanner
+from skerry.model.scanner import ScannerSettings
 
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
 _LEAST_KEPT = 0.25  # of the margin f
@@ -67,7 +68,7 @@ class Creep(NamedTuple):
 class SafeSpeeds:
     """A speed is 0 if the scanner has no margin for it. Such vehicles must never meet in that way."""
 
-    scanner: Scanner
+    scanner: ScannerSettings
     top_m_s: float  # of the fastest vehicle on the floor
     accel_m_s2: float  # of the quickest
 
@@ -87,15 +88,21 @@ class SafeSpeeds:
         sheet = self.scanner
         if sheet.order_s[0] > sheet.order_s[1]:
             raise BadInput("scanner.order_s: expected [soonest, latest]")
-        if sheet.front_m * _USED <= sheet.sweep_m:
+        if sheet.front_m <= (least_m := (sheet.sweep_m + sheet.drift_m) / _USED):
             raise BadInput(
-                f"scanner.front_m: expected more than {sheet.sweep_m / _USED:.3f}, since the corners of a "
-                "vehicle that turns on the spot would hit one that has stopped so close behind it"
+                f"scanner.front_m: expected more than {least_m:.3f}, since a vehicle could not turn on the "
+                "spot while another has stopped so close behind it"
             )
         if self.top_m_s < _SLOWEST_M_S or self.reverse_m_s < _SLOWEST_M_S:
             raise BadInput(
                 "scanner: these vehicles could keep apart only below 1 cm/s. Expected a larger side_m and "
                 "front_m, a shorter response_s, or a lower top speed"
+            )
+        if self.is_halved:
+            raise BadInput(
+                f"scanner: these vehicles would keep apart only at {self.top_m_s:.2f} m/s, and not at "
+                f"{sheet.top_m_s:g}, since they could speed up through front_m before they respond. Expected "
+                "a larger front_m, a warning field, or a lower acceleration or top speed"
             )
         needed_m = sheet.body_m + sheet.side_m + 2 * sheet.position_error_m
         if grid_m is not None and needed_m >= grid_m:
@@ -103,6 +110,11 @@ class SafeSpeeds:
                 f"scanner.side_m: vehicles in neighbouring cells would stop each other. Expected cells of "
                 f"more than {needed_m:g} m, which is body_m, side_m and twice position_error_m"
             )
+
+    @property
+    def is_halved(self) -> bool:
+        """The top speed is below half of the data sheet's."""
+        return self.top_m_s < self.scanner.top_m_s / 2
 
     @property
     def swing_m(self) -> float:
