@@ -425,7 +425,8 @@ class Site:
 
     def _deck(self, robot: str) -> Any:
         rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
-        return msgpack.decode(rows["deck"])
+        deck = msgpack.decode(rows["deck"])
+        return deck | {"label": deck["positions"][0].get("label")}  # the audit's robots have one position
 
     def _look_at_deck(self, robot: str, t: float) -> None:
         """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""

@@ -74,7 +74,7 @@ def test_nor_if_the_robot_is_turned_away(monkeypatch):
     site.start(0)
     site.run(14)
     deck = read_deck(site.vehicles[0].memory)
-    assert (deck.label, deck.rejected) == (None, None)
+    assert (deck.labels, deck.rejected) == ([], None)
     assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
@@ -219,7 +219,7 @@ def test_a_true_receipt_that_comes_after_the_void_corrects_the_outcome(monkeypat
     site.crash(EJECT)
     site.restore(old)
     assert site.follow("P", for_s=250) == ["unconfirmed"]
-    assert read_deck(site.vehicles[0].memory).label is None
+    assert read_deck(site.vehicles[0].memory).labels == []
     site.cut.clear()
     site.start(EJECT)
     assert site.follow("P") == ["delivered"]

@@ -397,7 +397,7 @@ def test_a_vehicle_keeps_an_unused_hold_however_many_parcels_it_carries_meanwhil
         other = rig.ask(Ask(b"%d" % number, INDUCT, ROBOT, "Q", loading=True)).hold
         rig.tell(Go(b"go", other, LABEL))
         rig.run(2)
-        rig.vehicle._file.deck = replace(rig.vehicle._file.deck, label=None)
+        rig.vehicle._file.deck = replace(rig.vehicle._file.deck, positions=())
     assert len(rig.vehicle._file.deck.used_holds) == 64
     answer = rig.tell(Go(b"late", hold, LABEL, "P"))
     assert answer and answer.will_come

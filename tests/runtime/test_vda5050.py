@@ -19,6 +19,7 @@ from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import Ended, Go
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
+from tests.transfer.decks import deck_with
 
 FLOOR = read_floor(MAP)
 FAR = FLOOR.ejects[1]
@@ -116,7 +117,7 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
     drive = Talk().turn(0, FAR, orderId=pick)["orderId"]
     talk, memory = Talk(), Memory()
     talk.pilot.on_message("state", json.dumps(IDLE | {"orderId": drive}).encode(), 0)
-    memory.commit({"deck": msgpack.encode(Deck(Label("P", 0, 0), PICK, PICK.cell))})
+    memory.commit({"deck": msgpack.encode(deck_with(Label("P", 0, 0), PICK, PICK.cell))})
     vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, Mock(), memory)
     states = [state for _ in range(3) for state in vehicle.step(0.0)]
     assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
@@ -149,7 +150,7 @@ DROP = Lift(DROP_HOLD.hex(), "drop", 0, "eject-0")
 
 
 def after_a_drop(**state):
-    carrier = Carrier(Deck(PARCEL, DROP, DROP.cell, last_lift="7"))
+    carrier = Carrier(deck_with(PARCEL, DROP, DROP.cell, last_lift="7"))
     order_id = carrier.hear(orderId="to-0-1.7")[-1]
     carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FINISHED"}], **state)
     assert carrier.decks[-1] is None
@@ -160,7 +161,7 @@ def after_a_drop(**state):
     "deck",
     [
         pytest.param(after_a_drop, id="after a drop"),
-        pytest.param(lambda: Deck(PARCEL, PICK, PICK.cell), id="of its first pick"),
+        pytest.param(lambda: deck_with(PARCEL, PICK, PICK.cell), id="of its first pick"),
         pytest.param(Deck, id="empty"),
     ],
 )
@@ -182,7 +183,7 @@ def picking():
     """A vehicle that says nothing of `loads` until it has one, in its first pick."""
     carrier = Carrier(Deck(), load_sensor=True)
     carrier.hear()
-    carrier.vehicle.end.begin(Deck(PARCEL, PICK, PICK.cell))
+    carrier.vehicle.end.begin(deck_with(PARCEL, PICK, PICK.cell))
     order_id = carrier.hear()[-1]
     carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
     return carrier, order_id
@@ -199,9 +200,9 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
 
 
 def dropping():
-    carrier = Carrier(Deck(PARCEL, last_lift="7"), load_sensor=True)
+    carrier = Carrier(deck_with(PARCEL, last_lift="7"), load_sensor=True)
     carrier.hear(orderId="to-0-1.7", loads=[{}])
-    carrier.vehicle.end.begin(Deck(PARCEL, DROP, DROP.cell, holds=((DROP_HOLD, True),)))
+    carrier.vehicle.end.begin(deck_with(PARCEL, DROP, DROP.cell, holds=((DROP_HOLD, True),)))
     order_id = carrier.hear(orderId="to-0-1.7", loads=[{}])[-1]
     running = [{"actionId": order_id, "actionStatus": "RUNNING"}]
     carrier.hear(orderId=order_id, actionStates=running, loads=[{}])
@@ -283,7 +284,7 @@ def test_a_finished_lift_that_the_sensor_contradicts_halts_the_vehicle_and_is_no
 def after_a_pick_that_loads_does_not_show(**settings):
     carrier = Carrier(Deck(last_lift="6"), **settings)
     carrier.hear(orderId="to-0-1.6", loads=[])
-    carrier.vehicle.end.begin(Deck(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
+    carrier.vehicle.end.begin(deck_with(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
     order_id = carrier.hear(orderId="to-0-1.6", loads=[])[-1]
     for _ in range(30):
         assert not carrier.hear(orderId=order_id, actionStates=[action(order_id, "FINISHED")], loads=[])
@@ -307,7 +308,7 @@ def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_
     """Bug 592. Another station may have been put on that cell."""
     carrier = Carrier(Deck())
     carrier.hear(loads=[])
-    carrier.vehicle.end.begin(Deck(PARCEL, replace(PICK, station="induct-1"), PICK.cell))
+    carrier.vehicle.end.begin(deck_with(PARCEL, replace(PICK, station="induct-1"), PICK.cell))
     order_id = carrier.hear(loads=[])[-1]
     floor = Floor(FLOOR.free, FLOOR.inducts, FLOOR.ejects, removed=[id_of("induct-1")])
     carrier.vehicle._context.floor = floor
@@ -321,7 +322,7 @@ def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_
 
 def restarted_in_a_cancelled_pick():
     """The last will has cancelled the pick, and the robot has started again."""
-    carrier = Carrier(Deck(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
+    carrier = Carrier(deck_with(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
     order_id = "pick-50-1.50"
     cancelled = [action(order_id, "FAILED"), action("cancelOrder-1", "FINISHED")]
     return carrier, order_id, {"orderId": order_id, "actionStates": cancelled, "loads": []}
@@ -343,7 +344,7 @@ def test_a_pick_that_begins_just_after_it_was_reported_as_cancelled_counts():
 def test_a_restarted_robot_waits_a_moment_for_an_order_that_its_vehicle_has_yet_to_read():
     """Bug 494."""
     lift = replace(PICK, id="50")
-    carrier = Carrier(Deck(PARCEL, lift, PICK.cell, holds=((b"P", True),), last_lift="6"))
+    carrier = Carrier(deck_with(PARCEL, lift, PICK.cell, holds=((b"P", True),), last_lift="6"))
     carrier.pilot.on_message("state", json.dumps(IDLE | {"orderId": "to-0-1.6", "loads": []}).encode(), 0)
     for _ in range(10):
         carrier.now += 0.05
@@ -359,7 +360,7 @@ def test_one_that_is_made_later_still_is_not_made_again_nor_taken_for_the_next()
     carrier.hear(**cancelled)
     assert (carrier.decks[-1], carrier.vehicle.end._confirms(b"P")) == (None, True)
     holds = ((b"P", False), (b"Q", True))
-    carrier.vehicle.end.begin(Deck(Label("Q", 0, 0), replace(PICK, id="51"), PICK.cell, holds=holds))
+    carrier.vehicle.end.begin(deck_with(Label("Q", 0, 0), replace(PICK, id="51"), PICK.cell, holds=holds))
     second = carrier.hear(**cancelled)[-1]
     both = [action(first, "FINISHED"), action(second, "FINISHED")]
     carrier.hear(orderId=second, actionStates=both, loads=[{}])
@@ -375,7 +376,7 @@ def test_one_that_leaves_loads_out_whenever_it_is_empty_still_ends_its_drops():
 def test_and_one_that_restarts_empty_in_a_drop_is_free_once_it_has_been_to_a_reject_lane():
     carrier, _ = dropping()
     carrier.hear()
-    carrier.vehicle.end.begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    carrier.vehicle.end.begin(deck_with(None, replace(DROP, id="9", station="reject"), DROP.cell))
     assert (carrier.hear(), carrier.decks[-1], read_deck(carrier.memory).lift) == ([], None, None)
 
 
@@ -390,7 +391,7 @@ def test_so_is_one_whose_drop_keeps_failing_while_it_says_nothing_of_its_load(ro
         order_id = orders[-1] if orders else order_id
     assert (orders, carrier.decks[-1], read_deck(carrier.memory).dropped) == ([], UNKNOWN_PARCEL, None)
     assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
-    carrier.vehicle.end.begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    carrier.vehicle.end.begin(deck_with(None, replace(DROP, id="9", station="reject"), DROP.cell))
     assert (carrier.hear(orderId=order_id), carrier.decks[-1], carrier.vehicle.end.can_lift) == (
         [],
         None,
@@ -419,7 +420,9 @@ def test_one_that_gives_its_first_pick_up_is_empty():
     assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (None, None)
 
 
-@pytest.mark.parametrize("deck", [Deck(), Deck(UNKNOWN_PARCEL, last_lift="7")], ids=["lost", "from the bug"])
+@pytest.mark.parametrize(
+    "deck", [Deck(), deck_with(UNKNOWN_PARCEL, last_lift="7")], ids=["lost", "from the bug"]
+)
 def test_one_that_knows_a_lift_and_has_picked_nothing_is_empty_whatever_its_file_says(deck):
     carrier = Carrier(deck, load_sensor=True)
     assert (carrier.hear(orderId="to-0-1.7"), carrier.decks[-1]) == ([], None)
@@ -436,14 +439,14 @@ def test_one_with_a_sensor_takes_up_no_hold_from_before_it_forgot_them():
 
 @pytest.mark.parametrize(("settings", "deck"), [({"unique_load_ids": True}, PARCEL), ({}, UNKNOWN_PARCEL)])
 def test_one_that_names_its_load_keeps_its_parcel_through_a_power_cut_if_no_name_comes_again(settings, deck):
-    carrier = Carrier(Deck(PARCEL, load_id="4711", last_lift=PICK.id), **settings)
+    carrier = Carrier(deck_with(PARCEL, load_id="4711", last_lift=PICK.id), **settings)
     carrier.hear(loads=[{"loadId": "4711"}])
     assert carrier.decks[-1] == deck
 
 
 def test_a_vehicle_without_a_sensor_that_restarts_in_a_pick_is_not_told_to_pick_again():
     """Bug 235. Its robot runs on, and has not heard whether the pick was finished."""
-    carrier = Carrier(Deck(PARCEL, PICK, PICK.cell, last_lift="6"))
+    carrier = Carrier(deck_with(PARCEL, PICK, PICK.cell, last_lift="6"))
     order_id = carrier.hear(orderId="to-0-1.6")[-1]
     carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
     assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
@@ -455,7 +458,7 @@ def test_nor_is_one_that_had_no_order_id_to_forget(robot_is_paused):
     carrier = Carrier(Deck(last_lift="6"))
     carrier.hear(orderId="to-0-1.6")
     carrier.hear()
-    carrier.vehicle.end.begin(Deck(PARCEL, PICK, PICK.cell))
+    carrier.vehicle.end.begin(deck_with(PARCEL, PICK, PICK.cell))
     assert carrier.hear()[-1].startswith("pick")
     carrier.pilot.on_lost()
     if not robot_is_paused:
@@ -465,7 +468,7 @@ def test_nor_is_one_that_had_no_order_id_to_forget(robot_is_paused):
 
 def test_a_vehicle_that_restarts_on_its_way_is_told_its_last_lift_again():
     """Bug 235. Or its parcel would go to a reject lane when its robot restarts later."""
-    carrier = Carrier(Deck(PARCEL, last_lift=PICK.id))
+    carrier = Carrier(deck_with(PARCEL, last_lift=PICK.id))
     carrier.hear(orderId=f"to-0-1.{PICK.id}")
     carrier.vehicle.drive(FAR)
     order_id = carrier.hear()[-1]

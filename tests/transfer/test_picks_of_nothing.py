@@ -69,7 +69,7 @@ def test_a_late_message_from_a_missed_pick_counts_for_nothing_in_its_robots_next
     site, rows = TrackingSite(monkeypatch, robots=1, inducts=inducts), []
 
     def repeat(site):
-        label = site.vehicles[0].driver._file.deck.label
+        label = site.vehicles[0].driver._file.deck.at(0).label
         message = UnloadRequest(label, 0, "", 999) if late is UnloadRequest else RejectReport(label, 0)
         site.call(EJECT, lambda node, now: [node._wire.send(one, message) for one in site.inducts])
         site.at(site.now + 0.3, lambda: rows.append(site.nodes[HOME]._own.ledger.rows[label.task]))

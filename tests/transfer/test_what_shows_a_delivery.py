@@ -123,7 +123,7 @@ def test_a_scanner_on_the_deck_shows_a_pick_that_the_robot_has_forgotten(monkeyp
     vehicle = site.vehicles[0]
 
     def forget(site):
-        label = vehicle.driver._file.deck.label
+        label = vehicle.driver._file.deck.at(0).label
         vehicle.pursue = lambda aim, now: replace(type(vehicle).pursue(vehicle, None, now), label=label)
         site.swap(0, vehicle.memory, 0)
 

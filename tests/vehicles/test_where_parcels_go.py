@@ -3,9 +3,9 @@
 import pytest
 from msgspec import msgpack
 
-from skerry.transfer.deck import Deck
 from skerry.transfer.hardware import Lift
 from tests.lif.layouts import cells, own, triangle
+from tests.transfer.decks import deck_with
 from tests.vehicles.habits import NoSensor, SensorLags, having
 from tests.vehicles.rigs import Wired
 from tests.vehicles.test_factsheets_and_states import CHARGER, actions
@@ -155,7 +155,9 @@ def test_a_restarted_robot_knows_at_which_of_two_stacked_nodes_it_was_dropping()
     """Bug 1165."""
     wired = Wired(Agv, stacked().floor())
     for cell in cells(wired.floor, "B", "HIGH"):
-        wired.memory.commit({"deck": msgpack.encode(Deck(None, Lift("1", "drop", cell, "eject-1"), cell))})
+        wired.memory.commit(
+            {"deck": msgpack.encode(deck_with(None, Lift("1", "drop", cell, "eject-1"), cell))}
+        )
         wired.agv.at, wired.agv.last_node, wired.agv.aboard = 12 + 0j, ("start-1", 0), 1
         wired.start()
         wired.agv.say()

@@ -18,6 +18,7 @@ three rules:
 from collections.abc import Callable, Mapping
 
 from skerry.migration import forked_ledgers, from_0_1
+from skerry.migration.deck_positions import put_the_parcel_on_the_first_position
 from skerry.migration.old_disk import OldDisk
 from skerry.migration.sightings_of_parcels import drop_sightings_of_parcels
 from skerry.model.node_names import NodeId
@@ -30,6 +31,7 @@ STEPS: tuple[Callable[[OldDisk], None], ...] = (
     forked_ledgers.abandonments_open_volumes,
     forked_ledgers.stored_tasks_count_as_saved,
     forked_ledgers.rows_set_aside_become_closed_copies,
+    put_the_parcel_on_the_first_position,
 )
 
 

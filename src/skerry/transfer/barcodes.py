@@ -12,8 +12,8 @@ from itertools import islice
 from zlib import crc32
 
 from skerry.model.task_id import barcode_of, is_barcode
-from skerry.transfer.deck import Deck
-from skerry.transfer.hardware import Pose
+from skerry.transfer.deck import Position
+from skerry.transfer.hardware import Sensor
 
 _DIGESTS_MAX = 128  # they have to fit into a `Go`
 _DIGEST_BYTES = 4
@@ -28,35 +28,35 @@ def names_one_of(name: str, tasks: Iterable[str]) -> bool:
     return bool(name) and name in map(barcode_of, tasks)
 
 
-def other_name(deck: Deck, pose: Pose) -> str:
+def other_name(position: Position, sensor: Sensor) -> str:
     """The name of the load, if that could be a barcode and is not the one on its label."""
-    name = _name(pose)
-    return name if deck.label and is_barcode(name) and name != barcode_of(deck.label.task) else ""
+    name, label = _name(sensor), position.label
+    return name if label and is_barcode(name) and name != barcode_of(label.task) else ""
 
 
 class BarcodeCheck:
     def __init__(self) -> None:
         self._reads_barcodes = False
 
-    def shows_another(self, deck: Deck, pose: Pose) -> bool:
+    def shows_another(self, position: Position, sensor: Sensor) -> bool:
         """A name that the belt doesn't know is judged only at the chute, since the barcode may come late."""
-        if not (deck.label and (name := _name(pose))):
+        if not (position.label and (name := _name(sensor))):
             return False
-        if name == barcode_of(deck.label.task):
+        if name == barcode_of(position.label.task):
             self._reads_barcodes = True
             return False
-        digest, others = _digest(name), deck.others
+        digest, others = _digest(name), position.others
         if any(others.startswith(digest, at) for at in range(0, len(others), _DIGEST_BYTES)):
             return True
-        if not (self._reads_barcodes and deck.needs_showing):
+        if not (self._reads_barcodes and position.needs_showing):
             return False
         self._reads_barcodes = False  # it may have gone over to numbers, which must not cost every parcel
         return True
 
 
-def _name(pose: Pose) -> str:
-    name = pose.load_id
-    return name if pose.loaded and not (name.isdecimal() and len(name) <= _COUNTER_DIGITS) else ""
+def _name(sensor: Sensor) -> str:
+    name = sensor.load_id
+    return name if sensor.loaded and not (name.isdecimal() and len(name) <= _COUNTER_DIGITS) else ""
 
 
 def _digest(barcode: str) -> bytes:

@@ -311,7 +311,7 @@ class InterlockedBelt:
         if self._end.now < self._rival_waits_until:
             return False
         label, name = self._waiting.get(task), self._name(task, robot, number)
-        if label is None or (hold := self._end.hold(task, robot, name=name)) is None:
+        if label is None or not ((held := self._end.hold(task, robot, name=name)) and (hold := held.hold)):
             return False
         if not self._conveyor.is_clear():  # another loading may have begun since this vehicle was asked
             return False

@@ -7,7 +7,17 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
-from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, Go, MayResume, Resume, never_defer, unseal
+from skerry.transfer.interlock import (
+    HOLD_S,
+    MARK,
+    DeferStop,
+    Go,
+    Held,
+    MayResume,
+    Resume,
+    never_defer,
+    unseal,
+)
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
@@ -26,7 +36,7 @@ class _Opening(NamedTuple):
 
     task: str
     robot: NodeId
-    hold: bytes | None  # None once the robot may have restarted
+    held: Held | None  # None once the robot may have restarted
     asked_at: float
 
 
@@ -80,12 +90,12 @@ class InterlockedChute:
 
     def take(self, task: str, robot: NodeId) -> bool:
         end = self._end
-        if (hold := self._open(task, robot)) is None or end.sight(task) is Sight.UNREAD:
+        if not ((held := self._open(task, robot)) and held.hold) or end.sight(task) is Sight.UNREAD:
             return False
         self._opening = None
         self._sensed = task if end.sight(task) is Sight.UNPASSED else None
         end.take_berth()
-        end.follow(robot, Go(end.nonce(), hold, None, task))
+        end.follow(robot, Go(end.nonce(), held.hold, None, task), has_others=held.has_others)
         self._awaited.add(task)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
@@ -93,8 +103,8 @@ class InterlockedChute:
             self._settle(oldest)
         return True
 
-    def _open(self, task: str, robot: NodeId) -> bytes | None:
-        """The vehicle's hold, once it has agreed and the gate has been told to open.
+    def _open(self, task: str, robot: NodeId) -> Held | None:
+        """The vehicle's answer, once it has agreed and the gate has been told to open.
 
         A sensor that only counts could not tell two parcels apart, so one waits for the other.
         """
@@ -103,14 +113,14 @@ class InterlockedChute:
             if end.now >= opening.asked_at + _TURN_S:
                 self._stop_opening()
             return None
-        hold = opening.hold if opening else None
-        if hold is None and not (end.awaits_the_sensor() or end.now < self._rested_at + _REST_S):
-            hold = end.hold(task, robot)
-        if hold:
-            self._opening = _Opening(task, robot, hold, end.now)
+        held = opening.held if opening else None
+        if held is None and not (end.awaits_the_sensor() or end.now < self._rested_at + _REST_S):
+            held = end.hold(task, robot)
+        if held:
+            self._opening = _Opening(task, robot, held, end.now)
             if opening is None:
                 self._gate.open(task, robot, "")
-        return hold
+        return held
 
     def _stop_opening(self) -> None:
         opening, self._opening = self._opening, None
@@ -125,7 +135,7 @@ class InterlockedChute:
 
     def ask_afresh(self, robot: NodeId) -> None:
         if self._opening and self._is_opening_for(robot):
-            self._opening = self._opening._replace(hold=None)
+            self._opening = self._opening._replace(held=None)
         self._end.ask_afresh(robot)
 
     def evidence(self, task: str) -> Evidence:

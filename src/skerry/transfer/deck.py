@@ -5,13 +5,14 @@ that was under way, and can tell a station what became of a hold.
 """
 
 from collections.abc import Mapping
+from itertools import count
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
-from skerry.model.ports import Disk, DiskError, Label, Recorder
+from skerry.model.ports import UNKNOWN_PARCEL, Disk, DiskError, Label, Recorder
 from skerry.transfer.hardware import Lift
 
 _KEY = "deck"
@@ -20,43 +21,103 @@ _SLOW_COMMIT_S = 0.25
 _RETRY_S = 1.0
 
 
-class Deck(Struct, frozen=True):
+class Position(Struct, frozen=True, omit_defaults=True):
+    """What is on one of the vehicle's load positions."""
+
     label: Label | None = None  # from the start of its pick to the end of its drop into a chute
-    lift: Lift | None = None  # under way
-    cell: Cell | None = None  # where it last stood, for a chassis that can't tell by itself
-    rejected: Label | None = None
-    holds: tuple[tuple[bytes, bool], ...] = ()  # the latest, each with whether its lift has begun
     load_id: str = ""  # the chassis's name for the parcel, from the end of its pick
-    dropped: Label | None = None  # into a chute, until the vehicle has left that
-    last_lift: str = ""  # the vehicle's, when this was written
-    was_loaded: bool = False  # by the vehicle's sensor, as the last lift that a station ordered began
-    may_be_withdrawn: bool = False  # that lift
     has_vanished: bool = False  # if the sensor says "empty", it has lost a load that no drop has taken
     was_shown: bool = False  # the parcel, by the sensor, since its pick began
     was_missed: bool = False  # and then not, for so long that a later load may be another
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
-    goes_by_order: bool = False  # the last lift that a station ordered is a pick at a blind stand
-    given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
     others: bytes = b""  # as in the `Go` of its parcel's pick
     doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
     loading: int = 0  # the number of its last
+
+    @property
+    def has_a_known_parcel(self) -> bool:
+        return self.label is not None and self.label != UNKNOWN_PARCEL
+
+    @property
+    def is_mistaken(self) -> bool:
+        return self.label is not None and Evidence.MISTAKEN in self.doubt_of(self.label.task)
+
+    @property
+    def is_certain(self) -> bool:
+        """Whether the sensor has shown its parcel, and nothing has put that in doubt."""
+        if self.label is None or not (self.has_a_known_parcel and self.was_shown) or self.was_missed:
+            return False
+        return not self.doubt_of(self.label.task)
+
+    def doubt_of(self, task: str) -> Evidence:
+        return self.doubt[1] if task == self.doubt[0] else Evidence.NONE
+
+    def with_doubt(self, task: str, doubt: Evidence) -> "Position":
+        return replace(self, doubt=(task, self.doubt_of(task) | doubt))
+
+
+_UNUSED = Position()
+
+
+class Deck(Struct, frozen=True):
+    positions: tuple[Position, ...] = (_UNUSED,)  # up to the highest that has been used
+    lift: Lift | None = None  # under way
+    cell: Cell | None = None  # where it last stood, for a chassis that can't tell by itself
+    rejected: Label | None = None
+    holds: tuple[tuple[bytes, bool], ...] = ()  # the latest, each with whether its lift has begun
+    dropped: Label | None = None  # into a chute, until the vehicle has left that
+    last_lift: str = ""  # the vehicle's, when this was written
+    last_position: int = 0  # of the last lift that has begun
+    was_loaded: bool = False  # its position, by the sensor, as the last lift that a station ordered began
+    may_be_withdrawn: bool = False  # that lift
+    goes_by_order: bool = False  # the last lift that a station ordered is a pick at a blind stand
+    given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
+    emptied: str = ""  # the id of a drop that was not seen to end, after which only its own parcel was gone
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:
         return tuple(one for one, begun in self.holds if begun)
 
     @property
-    def is_mistaken(self) -> bool:
-        return self.label is not None and Evidence.MISTAKEN in self.doubt_of(self.label.task)
+    def labels(self) -> list[Label]:
+        return [one.label for one in self.positions if one.label]
+
+    @property
+    def first_free(self) -> int:
+        return next(number for number in count() if self.at(number).label is None)
+
+    def at(self, number: int) -> Position:
+        return self.positions[number] if number < len(self.positions) else _UNUSED
+
+    def lift_at(self, number: int) -> Lift | None:
+        return self.lift if self.lift and self.lift.position == number else None
+
+    def position_of(self, task: str) -> int | None:
+        carrying = (n for n, one in enumerate(self.positions) if one.label and one.label.task == task)
+        return next(carrying, None)
 
     def carries(self, task: str) -> bool:
-        return self.label is not None and self.label.task == task
+        return self.position_of(task) is not None
+
+    def has_others(self, number: int) -> bool:
+        """Whether a parcel is on any other position than this."""
+        return any(one.label for n, one in enumerate(self.positions) if n != number)
 
     def doubt_of(self, task: str) -> Evidence:
-        return self.doubt[1] if task == self.doubt[0] else Evidence.NONE
+        doubt = Evidence.NONE
+        for one in self.positions:
+            doubt |= one.doubt_of(task)
+        return doubt
 
-    def with_doubt(self, task: str, doubt: Evidence) -> "Deck":
-        return replace(self, doubt=(task, self.doubt_of(task) | doubt))
+    def without_doubt_of(self, task: str) -> "Deck":
+        kept = (replace(one, doubt=_UNUSED.doubt) if one.doubt_of(task) else one for one in self.positions)
+        return replace(self, positions=tuple(kept))
+
+    def with_position(self, number: int, position: Position) -> "Deck":
+        if position == self.at(number):
+            return self
+        lower = map(self.at, range(number))
+        return replace(self, positions=(*lower, position, *self.positions[number + 1 :]))
 
     def with_hold(self, hold: bytes) -> "Deck":
         """A station may yet order an unused hold, so other transfers, however many, don't displace it."""

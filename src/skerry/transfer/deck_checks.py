@@ -1,24 +1,61 @@
 """Whether the chassis bears out the deck's file, and what is left of a file that it doesn't.
 
 The file can come back old or empty. So after a restart it counts only if the vehicle has been given no lift
-that the file doesn't know, or has forgotten its lifts and gives the same unique name for its load. Otherwise
+that the file doesn't know, or has forgotten its lifts and gives the same unique name for each load. Otherwise
 the robot believes only what the file says has ended. Whatever is aboard then goes to a reject lane, unless a
 scanner on the deck reads its label.
 
 The same happens if a load that the sensor has shown may no longer be the parcel. But a vehicle that only says
-nothing of its load may still have it. That one may unload at a chute whose own sensor will tell.
+nothing of its one load may still have it. That one may unload at a chute whose own sensor will tell.
+
+A chute's sensor can't tell which of several parcels it has got. So each position of a vehicle with several
+has to be shown, and a change on one that no lift explains puts them all in doubt.
 """
 
 from msgspec.structs import replace
 
 from skerry.model.ports import UNKNOWN_PARCEL
-from skerry.transfer.deck import Deck
-from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose
+from skerry.transfer.deck import Deck, Position
+from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose, Sensor
 
 
-def sensor_agrees(deck: Deck, pose: Pose) -> bool:
-    """As far as the vehicle's load sensor can tell."""
-    return pose.loaded is None or pose.loaded == (deck.label is not None)
+def numbers(deck: Deck, pose: Pose) -> range:
+    """Of the positions that the file or the vehicle has."""
+    return range(max(len(deck.positions), len(pose.positions)))
+
+
+def sensors_agree(deck: Deck, pose: Pose, *, apart_from: int | None = None) -> bool:
+    """As far as the vehicle's load sensors can tell."""
+    return all(_agrees(deck, pose, number) for number in numbers(deck, pose) if number != apart_from)
+
+
+def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
+    position, loaded = deck.at(number), pose.sensor(number).loaded
+    if loaded is None:
+        return not (position.has_a_known_parcel and deck.has_others(number))
+    return loaded == (position.label is not None)
+
+
+def room(deck: Deck, pose: Pose, planned: int) -> int:
+    """How many more parcels the vehicle can take, if the pick under way goes well."""
+    aboard = [number for number, one in enumerate(deck.positions) if one.label]
+    usable = min(planned, len(pose.positions)) if pose.positions and not is_blind(pose) else 1
+    if aboard and (usable == 1 or deck.goes_by_order):
+        return 0
+    is_certain = all(deck.at(number).is_certain or deck.lift_at(number) for number in aboard)
+    return max(usable - len(aboard), 0) if is_certain else 0
+
+
+def is_blind(pose: Pose) -> bool:
+    return any(one.loaded is None for one in pose.sensors)
+
+
+def has_ended_well(deck: Deck, lift: Lift, pose: Pose) -> bool:
+    """Whether the sensors allow that a lift which is done has moved its parcel, and no other."""
+    loaded = pose.sensor(lift.position).loaded
+    if loaded is None:
+        return not any(one.has_a_known_parcel for n, one in enumerate(deck.positions) if n != lift.position)
+    return loaded == (lift.action == "pick") and sensors_agree(deck, pose, apart_from=lift.position)
 
 
 def may_have_made(pick: Lift, pose: Pose) -> bool:
@@ -27,7 +64,7 @@ def may_have_made(pick: Lift, pose: Pose) -> bool:
     Only a list of finished picks tells one that was made from one that was cut short.
     """
     made = (pose.last_lift,) if pose.finished_picks is None else pose.finished_picks
-    return pose.loaded is None and pick.id in made
+    return pose.sensor(pick.position).loaded is None and pick.id in made
 
 
 def is_behind(deck: Deck, pose: Pose) -> bool:
@@ -35,66 +72,95 @@ def is_behind(deck: Deck, pose: Pose) -> bool:
     return pose.last_lift not in (deck.last_lift, deck.lift and deck.lift.id)
 
 
-def was_lost(deck: Deck, pose: Pose) -> bool:
-    """Whether the vehicle, at the robot's start, fails to bear out the file."""
-    lift, behind = deck.lift, is_behind(deck, pose)
-    if deck.load_id and pose.load_id:
+def lost_positions(deck: Deck, pose: Pose) -> list[int]:
+    """Those on which the vehicle, at the robot's start, fails to bear out the file."""
+    in_use = [n for n in numbers(deck, pose) if deck.at(n).label or deck.lift_at(n) or pose.sensor(n).loaded]
+    return [number for number in in_use or [deck.last_position] if _was_lost(deck, pose, number)]
+
+
+def _was_lost(deck: Deck, pose: Pose, number: int) -> bool:
+    name, sensor = deck.at(number).load_id, pose.sensor(number)
+    lift, behind = deck.lift_at(number), is_behind(deck, pose)
+    if name and sensor.load_id:
         has_forgotten = pose.last_lift.startswith(UNKNOWN_LIFT)
-        return deck.load_id != pose.load_id or (behind and not (has_forgotten and pose.unique_load_id))
+        return name != sensor.load_id or (behind and not (has_forgotten and sensor.unique_load_id))
     if behind:
         return True
-    if lift is None:
-        return not sensor_agrees(deck, pose)
-    if lift.action == "pick" and pose.loaded is False:
+    if lift is None:  # a sensor that can't tell yet gets a few seconds, as at any other time
+        return sensor.loaded is not None and not _agrees(deck, pose, number)
+    if lift.action == "pick" and sensor.loaded is False:
         return False
     return lift.cell != pose.cell or (pose.drove_on and pose.last_lift == lift.id)
 
 
 def is_unaccounted(deck: Deck, pose: Pose) -> bool:
     """Whether something may have come onto the deck, or left it, other than by the lift under way."""
-    picks = pose.finished_picks
-    if pose.loaded and picks and any(one.hex() in picks for one, begun in deck.holds if not begun):
+    picks = pose.finished_picks and pose.sensor(deck.last_position).loaded and pose.finished_picks
+    if picks and any(one.hex() in picks for one, begun in deck.holds if not begun):
         return True  # the vehicle has made a pick that it had reported as failed
-    if deck.lift:
-        return pose.handled_elsewhere
-    if is_missing(deck, pose):
-        return deck.was_missed if pose.loaded is False else deck.needs_showing and pose.done
-    return bool(pose.loaded) and (deck.label is None or _may_be_another(deck, pose))
+    if deck.lift and pose.handled_elsewhere:
+        return True
+    return any(_has_changed(deck, pose, number) for number in numbers(deck, pose) if not deck.lift_at(number))
 
 
-def is_missing(deck: Deck, pose: Pose) -> bool:
+def _has_changed(deck: Deck, pose: Pose, number: int) -> bool:
+    position, sensor = deck.at(number), pose.sensor(number)
+    if position.has_a_known_parcel and number >= len(pose.sensors):  # its driver no longer has that position
+        return True
+    if not is_missing(deck, pose, number):
+        return bool(sensor.loaded) and (position.label is None or _may_be_another(position, sensor))
+    if sensor.loaded is False or deck.has_others(number):
+        return position.was_missed
+    return position.needs_showing and pose.done
+
+
+def is_missing(deck: Deck, pose: Pose, number: int) -> bool:
     """The sensor has shown the parcel, and now doesn't. Some vehicles say nothing while they are empty."""
-    is_carried = deck.label not in (None, UNKNOWN_PARCEL) and deck.lift is None
-    is_read = pose.loaded is not None or pose.done or pose.finished_picks is not None
-    return is_carried and deck.was_shown and is_read and not pose.loaded
+    position, loaded = deck.at(number), pose.sensor(number).loaded
+    if loaded or not position.has_a_known_parcel or deck.lift_at(number):
+        return False
+    is_read = loaded is not None or pose.done or pose.finished_picks is not None
+    return is_read and (position.was_shown or deck.has_others(number))
 
 
-def _may_be_another(deck: Deck, pose: Pose) -> bool:
-    if pose.unique_load_id and deck.load_id and pose.load_id:
-        return deck.load_id != pose.load_id
-    return deck.was_missed
+def _may_be_another(position: Position, sensor: Sensor) -> bool:
+    if sensor.unique_load_id and position.load_id and sensor.load_id:
+        return position.load_id != sensor.load_id
+    return position.was_missed
 
 
-def has_vanished(deck: Deck, pose: Pose) -> bool:
+def has_vanished(deck: Deck, pose: Pose, number: int) -> bool:
     """A person has taken the parcel off, or else the sensor has failed. Only a drop makes sure."""
-    was_aboard = deck.label not in (None, UNKNOWN_PARCEL) and deck.lift is None
-    return pose.loaded is False and (deck.has_vanished or was_aboard)
+    position = deck.at(number)
+    was_aboard = position.has_a_known_parcel and not deck.lift_at(number)
+    return pose.sensor(number).loaded is False and (position.has_vanished or was_aboard)
 
 
-def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
+def salvaged(deck: Deck, pose: Pose, *, only_the_lift: bool) -> Deck:
     """What is true of a file of any age: the lifts that had ended.
 
-    If the file knows every lift, only the one that was under way is in doubt, so unused holds stay too.
+    If only the lift under way is in doubt, the unused holds and the other positions stay too.
     """
-    under_way = deck.lift and deck.lift.id
+    lift = deck.lift
+    under_way = lift.id if lift else ""
     others = ((one, begun) for one, begun in deck.holds if one.hex() != under_way)
-    holds = tuple((one, begun) for one, begun in others if begun or knows_every_lift)
-    vanished = has_vanished(deck, pose) or bool(pose.loaded)
-    is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
-    label = None if is_empty else pose.label or UNKNOWN_PARCEL
-    kept = Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, doubt=deck.doubt)
-    given_up = under_way if under_way and deck.goes_by_order else deck.given_up
-    return replace(kept, has_vanished=vanished, given_up=given_up, loading=deck.loading)
+    holds = tuple((one, begun) for one, begun in others if begun or only_the_lift)
+    positions = tuple(
+        deck.at(number) if only_the_lift and not deck.lift_at(number) else _salvaged(deck, pose, number)
+        for number in numbers(deck, pose)
+    )
+    kept = Deck(positions, None, deck.cell, deck.rejected, holds, deck.dropped, "", deck.last_position)
+    given_up = under_way if lift and deck.goes_by_order else deck.given_up
+    is_emptied = only_the_lift and lift and lift.delivers and has_ended_well(deck, lift, pose)
+    return replace(kept, given_up=given_up, emptied=under_way if is_emptied else deck.emptied)
+
+
+def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
+    position, sensor = deck.at(number), pose.sensor(number)
+    vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
+    is_empty = sensor.loaded is False and not (pose.may_hide_a_load or vanished)
+    label = None if is_empty else sensor.label or UNKNOWN_PARCEL
+    return Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
@@ -103,9 +169,11 @@ def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
     A pick at a blind stand may have knocked its parcel off, and a repeat would get the next. It is given up.
     """
     if lift.action == "pick" and deck.goes_by_order:
-        return salvaged(deck, pose, knows_every_lift=True)
-    label = None if lift.action == "pick" else deck.label or pose.label or UNKNOWN_PARCEL
-    label = UNKNOWN_PARCEL if pose.loaded is None else label
+        return salvaged(deck, pose, only_the_lift=True)
+    position, sensor = deck.at(lift.position), pose.sensor(lift.position)
+    label = None if lift.action == "pick" else position.label or sensor.label or UNKNOWN_PARCEL
+    label = UNKNOWN_PARCEL if sensor.loaded is None else label
     holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)
-    needs_a_drop = lift.station == "reject" and bool(deck.has_vanished or pose.loaded)
-    return replace(deck, label=label, lift=None, holds=holds, has_vanished=needs_a_drop)
+    needs_a_drop = lift.station == "reject" and bool(position.has_vanished or sensor.loaded)
+    deck = deck.with_position(lift.position, replace(position, label=label, has_vanished=needs_a_drop))
+    return replace(deck, lift=None, holds=holds)

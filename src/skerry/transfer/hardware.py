@@ -11,7 +11,6 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 from msgspec import Struct
-from msgspec.structs import asdict, replace
 
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
@@ -201,12 +200,18 @@ class Pose(Struct, frozen=True):
     # `Sensed` has. Each must hold one parcel, which no lift at another position moves: loads are not stacked.
     positions: tuple[Sensed, ...] = ()
 
-    def of_position(self, position: int) -> "Pose":
-        """The pose, as if the vehicle had only that load position."""
-        if not self.positions and position == 0:
-            return self
-        sensed = self.positions[position] if position < len(self.positions) else _UNSENSED
-        return replace(self, positions=(), **asdict(sensed))
+    @property
+    def sensors(self) -> "Sequence[Sensor]":
+        """One for each of the vehicle's load positions."""
+        return self.positions or (self,)
+
+    def sensor(self, position: int) -> "Sensor":
+        if position < len(self.positions):
+            return self.positions[position]
+        return _UNSENSED if position else self
+
+
+Sensor = Sensed | Pose
 
 
 class Chassis(Protocol):

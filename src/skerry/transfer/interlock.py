@@ -78,6 +78,7 @@ class Ticket(Struct, frozen=True, tag=True, array_like=True):
 class Held(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     hold: bytes | None  # None: it isn't there, or not ready
+    has_others: bool = False  # other parcels are aboard, and a chute's sensor can't tell which one it gets
 
 
 class Confirm(Struct, frozen=True, tag=True, array_like=True):
@@ -149,6 +150,7 @@ class Clear(Struct, frozen=True, tag=True, array_like=True):
     """It also answers the `Go` of a drop that the vehicle can no longer make."""
 
     nonce: bytes
+    has_kept_the_others: bool = False  # that drop has taken no other parcel than its own
 
 
 class RollCall(Struct, frozen=True, tag=True, array_like=True):

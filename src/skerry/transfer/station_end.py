@@ -55,7 +55,7 @@ class _Asking:
     state: AskState = AskState.ASKED
     due: float = -inf
     ticket: bytes = b""  # one that has yet to be shown
-    hold: bytes | None = None
+    held: Held | None = None
 
 
 @dataclass(slots=True)
@@ -83,6 +83,7 @@ class _Order:
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
     has_missed: bool = False  # as in the latest `Begun`
     is_seen_by_a_person: bool = False  # its parcel, on the belt, since the pick has missed it
+    has_others: bool = False  # aboard, so that a parcel which passes may be one of those
     was_unread: bool = False  # its hardware was silent at some time during the lift
 
     @property
@@ -112,9 +113,9 @@ class StationEnd:
         self._last_moved: dict[str, Evidence] = {}
         self.now = 0.0
 
-    def hold(self, task: str, robot: NodeId, *, name: bytes = b"") -> bytes | None:
-        """The name of the vehicle's hold, once it has agreed. Each call until then carries the ask on.
-        A belt gives the `name`, and a chute leaves it to the vehicle."""
+    def hold(self, task: str, robot: NodeId, *, name: bytes = b"") -> Held | None:
+        """The vehicle's answer, once it has agreed. Each call until then carries the ask on.
+        A belt gives the hold's `name`, and a chute leaves it to the vehicle."""
         loading = bool(name)
         self._busy_until = [until for until in self._busy_until if self.now < until]
         berths = self._context.equipment.berths if loading else 1
@@ -134,7 +135,7 @@ class StationEnd:
         if asking.state is AskState.HELD:
             del self._asking[robot]
             is_stopping = self._defer_stop(_START_S + self._watch_s if self._is_witness else HOLD_S)
-            return None if is_stopping else asking.hold
+            return None if is_stopping else asking.held
         if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
             self.send(replace(asking.ask, ticket=asking.ticket), robot)
             asking.ticket, asking.due = b"", self.now + _REPEAT_S
@@ -151,9 +152,9 @@ class StationEnd:
     def take_berth(self) -> None:
         self._busy_until.append(self.now + self._context.handling_s)
 
-    def follow(self, robot: NodeId, go: Go) -> None:
+    def follow(self, robot: NodeId, go: Go, *, has_others: bool = False) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
-        self.orders[go.task] = _Order(robot, go, may_withdraw=self._profile.withdraws)
+        self.orders[go.task] = _Order(robot, go, may_withdraw=self._profile.withdraws, has_others=has_others)
 
     def forget(self, task: str) -> None:
         if self.orders.pop(task, None) and self._is_witness and not self.orders:
@@ -207,7 +208,9 @@ class StationEnd:
     def _has_outlasted_its_lift(self, order: _Order) -> bool:
         """Whether a passing ends this order without the vehicle's word. A parcel that had passed before the
         order may have left with another vehicle. A vehicle that has fumbled its parcel tries again, and must
-        not be presented the next."""
+        not be presented the next. One with several parcels may have dropped another."""
+        if order.has_others:
+            return False
         quiet_by = order.stirred_at + QUIET_S + self._context.handling_s
         over_by = quiet_by if order.go.may_withdraw else order.lifted_by
         return order.was_unsensed and (order.has_a_load or self.now >= over_by)
@@ -356,7 +359,7 @@ class StationEnd:
         if isinstance(answer, Ticket):  # no hold begins sooner
             asking.expires_at = self.now + _ROUND_TRIP_S
         elif answer.hold:
-            asking.hold = answer.hold
+            asking.held = answer
         else:
             asking.expires_at = self.now + _AFTER_REFUSAL_S
 
@@ -366,6 +369,7 @@ class StationEnd:
                 order.note(Event.CONFIRMED)
             case Clear():
                 order.said_clear_at = min(order.said_clear_at, self.now)
+                order.has_others &= not answer.has_kept_the_others
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf

@@ -1,10 +1,11 @@
 """A robot's `Vehicle` port, on a chassis.
 
-It adds what a chassis lacks: a deck that knows its parcel's label, and the vehicle's end of the interlock.
+It adds what a chassis lacks: a deck that knows its parcels' labels, and the vehicle's end of the interlock.
 At each step it gives the chassis its aim, which is the lift under way, or else the station to which it has
 promised to hold still, or else the robot's goal. Then it brings the deck into line with what has come of it.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from math import inf
 
@@ -72,7 +73,7 @@ class ChassisVehicle:
         self._inherits_lift = self._file.deck.lift is not None
         self._barcodes = BarcodeCheck()
         self._first_heard_at, self._stepped_at = inf, -inf
-        self._missing_since = inf  # the parcel, by the sensor
+        self._missing_since = defaultdict[int, float](lambda: inf)  # by position: its parcel, by its sensor
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._unshown_s = 0.0  # and has then waited for a sensor that may lag
@@ -118,13 +119,17 @@ class ChassisVehicle:
         self._route = route
 
     def reject(self, task: str) -> None:
-        cell, deck = self.end.standing_at, self._file.deck
-        if cell is not None and cell in self._floor.ejects and deck.carries(task):
-            vanished = self.end.pose is not None and deck_checks.has_vanished(deck, self.end.pose)
-            lift = Lift(self.end.random_name().hex(), "drop", cell, "reject", is_forced=vanished)
-            rejected = None if deck.label == UNKNOWN_PARCEL else deck.label
-            self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected, has_vanished=vanished))
-            self.wake()
+        cell, pose, deck = self.end.standing_at, self.end.pose, self._file.deck
+        number = deck.position_of(task)
+        if cell is None or pose is None or number is None or cell not in self._floor.ejects:
+            return
+        position, vanished = deck.at(number), deck_checks.has_vanished(deck, pose, number)
+        lift = Lift(self.end.random_name().hex(), "drop", cell, "reject", is_forced=vanished, position=number)
+        deck = deck.with_position(number, replace(position, label=None, has_vanished=vanished))
+        self.end.begin(
+            replace(deck, lift=lift, rejected=position.label if position.has_a_known_parcel else None)
+        )
+        self.wake()
 
     def stay_away(self, on: bool) -> None:
         self.end.stays_away = on
@@ -149,7 +154,7 @@ class ChassisVehicle:
         self.due_at, self._stepped_at, ask_at = inf, now, end.ask_to_resume()
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
-            self._watch_the_load(pose, now)
+            self._watch_the_loads(pose, now)
             self._watch_the_pick(pose)
             end.note_whether_it_stands(pose)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
@@ -160,22 +165,27 @@ class ChassisVehicle:
         self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf, ask_at)
         return states
 
-    def _watch_the_load(self, pose: Pose, now: float) -> None:
-        """Notes what the sensor shows of the parcel. That stands until the next lift is ordered."""
+    def _watch_the_loads(self, pose: Pose, now: float) -> None:
+        """Notes what the sensors show of the parcels. That stands until the next lift of each is ordered."""
         deck = self._file.deck
-        self._missing_since = min(self._missing_since, now) if deck_checks.is_missing(deck, pose) else inf
-        if now >= self._missing_since + _FLICKER_S:
-            self._file.note(replace(deck, was_missed=True))
-        elif not (pose.loaded and deck.label):
-            self.due_at = min(self.due_at, self._missing_since + _FLICKER_S)
-        elif deck.lift and deck.lift.action == "pick":
-            self._file.note(replace(deck, was_shown=True))
-        elif not (deck.lift or deck.needs_showing):
-            deck = replace(deck, was_shown=True, load_id=deck.load_id or pose.load_id)
-            stands = pose.done or self._goal is None
-            if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:
-                deck = replace(deck, needs_showing=True, cell=pose.cell)  # its arrival takes one write
-            self._file.note(deck)
+        for number, position in enumerate(deck.positions):
+            is_missing = deck_checks.is_missing(deck, pose, number)
+            since = self._missing_since[number] = min(self._missing_since[number], now) if is_missing else inf
+            sensor, lift = pose.sensor(number), deck.lift_at(number)
+            if now >= since + _FLICKER_S:
+                position = replace(position, was_missed=True)
+            elif not (sensor.loaded and position.label):
+                self.due_at = min(self.due_at, since + _FLICKER_S)
+            elif lift and lift.action == "pick":
+                position = replace(position, was_shown=True)
+            elif not (lift or position.needs_showing):
+                position = replace(position, was_shown=True, load_id=position.load_id or sensor.load_id)
+                stands = pose.done or self._goal is None
+                if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:
+                    position = replace(position, needs_showing=True)
+                    deck = replace(deck, cell=pose.cell)  # its arrival takes one write
+            deck = deck.with_position(number, position)
+        self._file.note(deck)
 
     def _watch_the_pick(self, pose: Pose) -> None:
         """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
@@ -183,20 +193,25 @@ class ChassisVehicle:
         if deck.lift and deck.goes_by_order and pose.fumbled_lift == deck.lift.id:
             remedy = "look for the parcel on and beside the stand, which now stops"
             self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
-            self._salvage(pose, knows_every_lift=True)
+            self._salvage(pose, only_the_lift=True)
 
-    def _check_the_barcode(self, pose: Pose) -> None:
+    def _check_the_barcodes(self, pose: Pose) -> None:
         """The label stays on a wrong parcel, so that its chute tells the ledger, and turns the robot away."""
+        for number, position in enumerate(self._file.deck.positions):
+            label, sensor = position.label, pose.sensor(number)
+            if label is None or label == UNKNOWN_PARCEL or position.is_mistaken:
+                continue
+            if self._barcodes.shows_another(position, sensor):
+                task, remedy = (
+                    label.task,
+                    "look for that parcel in a reject lane, and for its own on the belt",
+                )
+                self._context.recorder.event("wrong_parcel", task=task, load_id=sensor.load_id, remedy=remedy)
+                self._note_a_doubt(number, task, Evidence.MISTAKEN)
+
+    def _note_a_doubt(self, number: int, task: str, doubt: Evidence) -> None:
         deck = self._file.deck
-        if deck.label is None or deck.label == UNKNOWN_PARCEL or deck.is_mistaken:
-            return
-        if self._barcodes.shows_another(deck, pose):
-            task, remedy = (
-                deck.label.task,
-                "look for that parcel in a reject lane, and for its own on the belt",
-            )
-            self._context.recorder.event("wrong_parcel", task=task, load_id=pose.load_id, remedy=remedy)
-            self._file.note(deck.with_doubt(task, Evidence.MISTAKEN))
+        self._file.note(deck.with_position(number, deck.at(number).with_doubt(task, doubt)))
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
@@ -207,12 +222,14 @@ class ChassisVehicle:
         """Nothing, unless something has changed."""
         end, deck, goal = self.end, self._file.deck, self._goal
         # One that is halted in a berth agrees to no loading, so it must not go on asking for a parcel.
-        is_in_vain = pose.halted and deck.label is None and self._is_at_a_belt(pose.cell)
+        room = end.room
+        is_in_vain = pose.halted and room > 0 and self._is_at_a_belt(pose.cell)
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt = pose.halted, pose.stalled, pose.is_at_a_door
         route = goal, is_routed, pose.stop_cell, pose.sight
-        load = deck.label, deck.lift, deck.doubt, bool(pose.loaded and not deck.lift), pose.load_id
+        shown = [(bool(one.loaded and not deck.lift), one.load_id) for one in pose.sensors]
+        load = [(one.label, one.doubt) for one in deck.positions], deck.lift, shown, room
         report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
@@ -225,12 +242,15 @@ class ChassisVehicle:
         if not pose.done:  # a cell on its way is worth no sync
             deck = self._file.deck = replace(deck, cell=pose.cell)
         self._file.note(replace(deck, cell=pose.cell, dropped=dropped))
+        loads = self._loads(pose)
+        first = next((one for one in loads if one.is_lifted), loads[0] if loads else None)
+        last_loading = deck.at(deck.last_position).loading
         state = VehicleState(
             cell=pose.cell,
             goal=goal,
             to_go_m=(pose.to_go_m or 0.0) if is_routed else self._distance_m(pose.cell),
             speed_m_s=self._chassis.speed_m_s,
-            deck=deck.label,
+            deck=first.label if first else None,
             handling=deck.lift is not None,
             halted=pose.halted,
             rejected=deck.rejected,
@@ -244,19 +264,27 @@ class ChassisVehicle:
             stop_cell=pose.stop_cell,
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),
-            evidence=end.evidence(deck.label.task if deck.label else "", pose.loaded),
+            evidence=first.evidence if first else Evidence.NONE,
             dropped=deck.dropped,
-            other_name=other_name(deck, pose),
-            loading=deck.loading,
+            other_name=first.other_name if first else "",
+            loading=first.loading if first else last_loading,
+            loads=loads,
+            room=room,
+            rejected_loading=last_loading,
         )
-        state = replace(state, room=int(deck.label is None), rejected_loading=deck.loading)
-        if deck.label:
-            aboard = Load(deck.label, 0, deck.loading, state.evidence, state.other_name, state.handling)
-            state = replace(state, loads=(aboard,))
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
-            loads = (Load(dropped, 0, deck.loading, is_lifted=True),)
+            loads = (*loads, Load(dropped, deck.last_position, last_loading, is_lifted=True))
             return replace(state, deck=dropped, handling=True, dropped=None, loads=loads, room=0), state
         return (state,)
+
+    def _loads(self, pose: Pose) -> tuple[Load, ...]:
+        deck, loads = self._file.deck, []
+        for number, position in enumerate(deck.positions):
+            if label := position.label:
+                sensor = pose.sensor(number)
+                shown = self.end.evidence(label.task, sensor.loaded), other_name(position, sensor)
+                loads.append(Load(label, number, position.loading, *shown, bool(deck.lift_at(number))))
+        return tuple(loads)
 
     def _recalled_to(self, pose: Pose | None) -> Cell | None:
         """A solid vehicle that took the shortest way back could get stuck, so its robot routes it."""
@@ -302,27 +330,29 @@ class ChassisVehicle:
         self._file.last_lift = pose.last_lift
         self._first_heard_at = min(self._first_heard_at, now)
         if not is_first:  # the file has yet to be checked
-            self._check_the_barcode(pose)
+            self._check_the_barcodes(pose)
             deck = self._file.deck
         if lift != self._tried:
             self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
-        if is_first and deck_checks.was_lost(deck, pose):
-            self._distrust(pose, knows_every_lift=lift is not None and not deck_checks.is_behind(deck, pose))
+        if is_first and (lost := deck_checks.lost_positions(deck, pose)):
+            only_the_lift = lift is not None and lost == [lift.position]
+            self._distrust(pose, only_the_lift=only_the_lift and not deck_checks.is_behind(deck, pose))
         elif pose.restarted or (not is_first and deck_checks.is_unaccounted(deck, pose)):
-            self._distrust(pose, knows_every_lift=False)
+            self._distrust(pose)
         elif lift and self._inherits_lift:
             is_unread = pose.last_lift not in ("", lift.id) and now < self._first_heard_at + _LATE_ORDER_S
             if is_unread or not pose.done:  # it may yet finish the lift that it was told to cancel
                 self.due_at = self._first_heard_at + _LATE_ORDER_S if is_unread else inf
                 return None
             self._inherits_lift, self.due_at = False, now
-            if pose.loaded == (lift.action == "drop"):  # only a station that still waits can order it again
+            loaded = pose.sensor(lift.position).loaded
+            if loaded == (lift.action == "drop"):  # only a station that still waits can order it again
                 self._file.note(deck_checks.undone(deck, lift, pose))
-            elif lift.delivers and pose.loaded is None and pose.failed_drop == lift.id:
+            elif lift.delivers and loaded is None and pose.failed_drop == lift.id:
                 end.ask_before_dropping_again()
         elif lift and self._has_lost_its_belt(lift):
             if pose.done:  # it has come to rest
-                self._salvage(pose, knows_every_lift=True)
+                self._salvage(pose, only_the_lift=True)
         elif lift and end.recheck:
             self._await_leave(lift, end.recheck, pose, now)
         elif lift:
@@ -334,25 +364,30 @@ class ChassisVehicle:
 
     def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
         """A drop needs none from a chute that is down, and a pick none if its load can't be another's."""
+        sensor = pose.sensor(lift.position)
         if recheck.is_put_off:
             recheck.since = now if pose.halted else recheck.since
-            if pose.done or not pose.loaded or recheck.has_failed(now):
+            if pose.done or not sensor.loaded or recheck.has_failed(now):
                 self.end.on_interrupted()
                 self.due_at = now
             return
         if lift.delivers:
             goes_on = not (recheck.is_denied or recheck.expects_an_answer(now))
         else:
-            is_its_own = self._context.equipment.berths == 1 or (pose.label and pose.label.task == lift.task)
-            goes_on = bool(pose.loaded and is_its_own)
+            is_its_own = sensor.label and sensor.label.task == lift.task
+            goes_on = bool(sensor.loaded and (is_its_own or self._context.equipment.berths == 1))
         if goes_on:
             self.end.resume()
             self.due_at = now
-        elif pose.done and recheck.has_left and (pose.loaded or deck_checks.may_have_made(lift, pose)):
-            if pose.finished_picks is None and not pose.loaded:  # a person may have it
-                self._file.note(self._file.deck.with_doubt(lift.task, Evidence.UNVOUCHED))
+        elif (
+            pose.done and recheck.has_left and not sensor.loaded and self._file.deck.has_others(lift.position)
+        ):
+            self._distrust(pose)  # the parcel may lie on one of those
+        elif pose.done and recheck.has_left and (sensor.loaded or deck_checks.may_have_made(lift, pose)):
+            if pose.finished_picks is None and not sensor.loaded:  # a person may have it
+                self._note_a_doubt(lift.position, lift.task, Evidence.UNVOUCHED)
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
-        elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(pose.loaded))):
+        elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(sensor.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")
             self._file.note(deck_checks.undone(self._file.deck, lift, pose))
 
@@ -363,35 +398,37 @@ class ChassisVehicle:
     def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
+        position, sensor = deck.at(lift.position), pose.sensor(lift.position)
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
-        end.missed_pick = lift.id if picks and pose.done and pose.loaded is False and not end.jammed else ""
-        if pose.done and pose.loaded is None and self._unshown_s < end.unshown_pick_waits_s:
+        end.missed_pick = lift.id if picks and pose.done and sensor.loaded is False and not end.jammed else ""
+        if pose.done and sensor.loaded is None and self._unshown_s < end.unshown_pick_waits_s:
             self._unshown_s += gap_s
-        elif pose.done and not end.jammed and pose.loaded in (None, picks):
-            label, dropped = (deck.label, None) if picks else (None, deck.label)
-            ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
-            was_shown = deck.was_shown or bool(pose.loaded)
-            self._file.note(replace(ended, load_id=pose.load_id, was_shown=was_shown))
+        elif pose.done and not end.jammed and deck_checks.has_ended_well(deck, lift, pose):
+            label, dropped = (position.label, None) if picks else (None, position.label)
+            ended = replace(position, label=label, load_id=sensor.load_id, has_vanished=False)
+            ended = replace(ended, was_shown=position.was_shown or bool(sensor.loaded))
+            self._file.note(replace(deck.with_position(lift.position, ended), lift=None, dropped=dropped))
             end.on_lift_ended()
-        elif end.jammed and lift.delivers and pose.presumed_empty:
+        elif end.jammed and lift.delivers and sensor.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is
-                self._distrust(replace(pose, loaded=None), knows_every_lift=False)
+                self._distrust(replace(pose, loaded=None, positions=()))
                 end.jammed = False
         elif not (pose.halted or pose.docking is Docking.WAITING_FOR_BERTH):
             self._lifting_s += gap_s
-            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or rejects)
+            end.jammed = self._lifting_s > patience_s and (sensor.loaded != picks or rejects)
             if pose.done and end.jammed:  # it has come to rest
                 where = {"action": lift.action, "at": lift.station}
                 remedy = f"mend the lift{', or give it a box to drop' * rejects}, and restart the robot"
                 self._context.recorder.event("lift_given_up", **where, remedy=remedy)
                 self._file.note(deck_checks.undone(deck, lift, pose))
 
-    def _distrust(self, pose: Pose, *, knows_every_lift: bool) -> None:
+    def _distrust(self, pose: Pose, *, only_the_lift: bool = False) -> None:
         remedy = "none: a load whose label can't be read goes to a reject lane"
-        self._context.recorder.event("deck_not_true", loaded=pose.loaded, remedy=remedy)
-        self._salvage(pose, knows_every_lift=knows_every_lift)
+        loaded = [one.loaded for one in pose.positions] or pose.loaded
+        self._context.recorder.event("deck_not_true", loaded=loaded, remedy=remedy)
+        self._salvage(pose, only_the_lift=only_the_lift)
 
-    def _salvage(self, pose: Pose, *, knows_every_lift: bool) -> None:
+    def _salvage(self, pose: Pose, *, only_the_lift: bool) -> None:
         self.end.hold, self._inherits_lift = None, False
-        self._file.note(deck_checks.salvaged(self._file.deck, pose, knows_every_lift=knows_every_lift))
+        self._file.note(deck_checks.salvaged(self._file.deck, pose, only_the_lift=only_the_lift))

@@ -12,12 +12,13 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
     being lifted        `Begun`
     used                `Ended`, moved. That is also sent unasked, as the lift ends
 
-An `Ask` is heeded, and a lift started, only from the station in whose berth the vehicle is.
+An `Ask` is heeded, and a lift started, only from the station in whose berth the vehicle is. A pick goes to
+the first free position, and a drop is made from the one that has the task's parcel.
 """
 
 from collections.abc import Callable
 from math import inf
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -27,9 +28,10 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
+from skerry.transfer import deck_checks
 from skerry.transfer.barcodes import other_name
-from skerry.transfer.deck import Deck, DeckFile
-from skerry.transfer.deck_checks import is_missing, sensor_agrees
+from skerry.transfer.deck import Deck, DeckFile, Position
+from skerry.transfer.deck_checks import is_blind, is_missing, sensors_agree
 from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
@@ -134,8 +136,19 @@ class VehicleEnd:
 
     @property
     def can_lift(self) -> bool:
-        is_idle_for_good = self.is_refused and self._file.deck.label is None
+        is_idle_for_good = self.is_refused and not self._file.deck.labels
         return not (self._file.is_failing or self.jammed or is_idle_for_good)
+
+    @property
+    def room(self) -> int:
+        planned = self._context.positions_of(self._context.me)
+        return deck_checks.room(self._file.deck, self.pose, planned) if self.pose else 0
+
+    @property
+    def _is_loaded(self) -> bool | None:
+        """By the sensor of the position that is being lifted."""
+        lift = self._file.deck.lift
+        return self.pose.sensor(lift.position).loaded if self.pose and lift else None
 
     @property
     def standing_at(self) -> Cell | None:
@@ -173,24 +186,23 @@ class VehicleEnd:
             self._stands = cell, self._now
         self._is_read_here = cell is not None and self._now >= self._stands[1] + pose.load_lag_s
 
-    def _awaits_its_sensor(self, *, is_watched: bool) -> bool:
+    def _awaits_its_sensor(self, task: str, *, is_watched: bool) -> bool:
         """That has yet to show whether the parcel has come this far.
 
         A load that it shows is evidence even at a chute that `is_watched`, whose station may crash.
         """
-        if not (self._bare_word and self._file.deck.label and self.pose and self.pose.load_lag_s):
+        number = self._file.deck.position_of(task)
+        if number is None or not (self._bare_word and self.pose and self.pose.load_lag_s):
             return False
-        return not self._is_read_here and (bool(self.pose.loaded) or not is_watched)
+        return not self._is_read_here and (bool(self.pose.sensor(number).loaded) or not is_watched)
 
     def evidence(self, task: str, loaded: bool | None) -> Evidence:
-        """A vehicle whose sensor has lost the parcel is not trusted."""
-        word = Evidence.UNVOUCHED if self._is_missing else self._bare_word
+        """A vehicle whose sensor has lost a parcel is not trusted."""
+        deck, pose = self._file.deck, self.pose
+        has_lost_one = pose and any(is_missing(deck, pose, number) for number in range(len(deck.positions)))
+        word = Evidence.UNVOUCHED if has_lost_one else self._bare_word
         is_seen = loaded and not self._context.hardware.is_stand_in
-        return self._file.deck.doubt_of(task) | (Evidence.SEEN if is_seen else word)
-
-    @property
-    def _is_missing(self) -> bool:
-        return self.pose is not None and is_missing(self._file.deck, self.pose)
+        return deck.doubt_of(task) | (Evidence.SEEN if is_seen else word)
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:
@@ -211,7 +223,7 @@ class VehicleEnd:
         if answer:
             tell(answer)
         if isinstance(signal, Go) and self._will_never_drop(signal, station):
-            tell(Clear(signal.nonce))
+            tell(Clear(signal.nonce, has_kept_the_others=signal.hold.hex() == self._file.deck.emptied))
 
     def _will_never_drop(self, go: Go, station: NodeId) -> bool:
         """Whether the vehicle is at rest or elsewhere, with no lift, and no longer has this parcel."""
@@ -237,7 +249,7 @@ class VehicleEnd:
                     self.recheck.is_denied, self.recheck.has_left = True, False
                 elif signal.has_left:
                     self.recheck.has_left = True
-                elif signal.must_wait and self.pose and self.pose.loaded is False:
+                elif signal.must_wait and self._is_loaded is False:
                     self.recheck.wait(self._now)
                 else:
                     self.resume()
@@ -268,7 +280,7 @@ class VehicleEnd:
         elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
             self.on_interrupted()
             if self.recheck and self.pose and self._context.equipment.berths > 1:
-                self.recheck.is_put_off = bool(self.pose.halted and self.pose.loaded)
+                self.recheck.is_put_off = bool(self.pose.halted and self._is_loaded)
         if self.is_halted_with_a_load:
             return inf
         if self.recheck and self._has_lost_touch:
@@ -286,10 +298,12 @@ class VehicleEnd:
 
     def begin(self, deck: Deck) -> None:
         """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
-        parcel = deck.label or self._file.deck.label
+        lift = deck.lift
+        assert lift
+        parcel = deck.at(lift.position).label or self._file.deck.at(lift.position).label
         self._unused_holds.difference_update(deck.used_holds)
-        if deck.lift and self._file.write(deck):
-            self._context.recorder.event(deck.lift.action, task=parcel and parcel.task, at=deck.lift.station)
+        if self._file.write(replace(deck, last_position=lift.position)):
+            self._context.recorder.event(lift.action, task=parcel and parcel.task, at=lift.station)
             self.hold, self._cleared_at = None, self._now
             self._defer_stop(0.0)
 
@@ -298,8 +312,10 @@ class VehicleEnd:
 
     def _on_ask(self, ask: Ask) -> Ticket | Held:
         hold, deck = self.hold, self._file.deck
+        number = deck.position_of(ask.task)
+        has_others = number is not None and deck.has_others(number)
         if hold and hold.nonce == ask.nonce:
-            return Held(ask.nonce, hold.id)
+            return Held(ask.nonce, hold.id, has_others)
         if not self._redeem(ask.ticket):
             return Ticket(ask.nonce, self._ticket)
         if ask.loading and not self._is_a_safe_pair(ask):
@@ -307,10 +323,10 @@ class VehicleEnd:
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
         if not fits or self.standing_at != self._berth(ask.station):
             return Held(ask.nonce, None)
-        if self._is_missing and not ask.has_a_sensor:
-            self._file.note(replace(deck, needs_showing=True))
+        if number is not None and self.pose and is_missing(deck, self.pose, number) and not ask.has_a_sensor:
+            self._file.note(deck.with_position(number, replace(deck.at(number), needs_showing=True)))
             return Held(ask.nonce, None)
-        if self._awaits_its_sensor(is_watched=ask.has_a_sensor):
+        if self._awaits_its_sensor(ask.task, is_watched=ask.has_a_sensor):
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
@@ -328,7 +344,7 @@ class VehicleEnd:
         until, berth = self._now + HOLD_S, self._berth(ask.station)
         self.hold = Hold(hold_id, ask.nonce, ask.station, ask.task, until, berth, ask.has_a_sensor)
         self._defer_stop(HOLD_S)
-        return Held(ask.nonce, hold_id)
+        return Held(ask.nonce, hold_id, has_others)
 
     def _is_a_safe_pair(self, ask: Ask) -> bool:
         """A station that takes the site for a trial may offer a parcel that its belt can't present. A real
@@ -356,7 +372,7 @@ class VehicleEnd:
         file = self._file
         if self.pose is None or (begun := dict(file.deck.holds).get(hold)) is None:
             return False
-        if begun or self.stays_away or (self.pose.loaded is None and hold in self._inherited):
+        if begun or self.stays_away or (is_blind(self.pose) and hold in self._inherited):
             return begun
         # The question is repeated, so the disk is tried only once. The station would not wait for a slow one.
         if hold != self._confirmed and not file.is_failing and (file.is_slow or file.probe()):
@@ -365,29 +381,40 @@ class VehicleEnd:
 
     def _on_go(self, go: Go) -> None:
         hold, pose, deck = self.hold, self.pose, self._file.deck
-        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)) or deck.is_mistaken:
+        if not (hold and pose and hold.id == go.hold and sensors_agree(deck, pose)):
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
-        if (
-            _is_settled(pose)
-            and pose.cell == cell
-            and not self._awaits_its_sensor(is_watched=hold.is_watched)
+        if not (
+            _is_settled(pose) and pose.cell == cell and self._fits(hold.station, hold.task, loading=loading)
         ):
-            label = go.deck if loading else deck.label
-            lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
-            holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            lifting = Deck(label, lift, cell, None, holds, deck.load_id, goes_by_order=go.goes_by_order)
-            lifting = replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw)
-            known = go if loading else deck
-            is_new_try = loading and deck.doubt[0] == hold.task
-            doubt = lifting.doubt if is_new_try else deck.doubt
-            self.begin(replace(lifting, others=known.others, loading=known.loading, doubt=doubt))
+            return
+        if self._awaits_its_sensor(hold.task, is_watched=hold.is_watched):
+            return
+        if (number := deck.position_of(hold.task)) is None:
+            deck, number = deck.without_doubt_of(hold.task), deck.first_free
+        old = deck.at(number)
+        label, known = (go.deck, go) if loading else (old.label, old)
+        position = Position(label, old.load_id, others=known.others, doubt=old.doubt, loading=known.loading)
+        action: Literal["pick", "drop"] = "pick" if loading else "drop"
+        lift = Lift(hold.id.hex(), action, cell, name_of(hold.station), hold.task, position=number)
+        lifting = Deck(
+            deck.with_position(number, position).positions,
+            lift,
+            cell,
+            holds=tuple((one, begun or one == hold.id) for one, begun in deck.holds),
+            was_loaded=bool(pose.sensor(number).loaded),
+            may_be_withdrawn=go.may_withdraw,
+            goes_by_order=go.goes_by_order,
+            emptied=deck.emptied,
+        )
+        self.begin(lifting)
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
         begun = dict(deck.holds).get(go.hold)
-        if begun is None and go.deck and pose and pose.label and pose.label.task == go.task:
+        labels = (one.label for one in pose.sensors if one.label) if pose and go.deck else ()
+        if begun is None and any(label.task == go.task for label in labels):
             begun = True  # its scanner shows the pick that its file has lost
         if begun is None and go.hold.hex() == deck.given_up:
             return Ended(go.nonce, False, is_given_up=True)
@@ -401,13 +428,13 @@ class VehicleEnd:
             lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
         may_be_used = go.deck and go.hold in self._inherited
-        if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
+        if is_blind(pose) and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:
             return Ended(go.nonce, False)
         station = go.deck.induct if go.deck else sender  # a parcel's label may name another of its chutes
         is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))
-        is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
+        is_able = self.can_lift and (deck.lift is not None or sensors_agree(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
             if go.deck and not (self.hold or self._has_charge_for(station, pose)):
@@ -432,10 +459,11 @@ class VehicleEnd:
         return pose.charge >= min(battery.used(working_s) + allowance, _NEARLY_FULL)
 
     def _moved(self, go: Go) -> Ended:
-        deck = self._file.deck
-        is_aboard = deck.carries(go.task) and self.pose is not None and self.pose.loaded
+        deck, number, name = self._file.deck, self._file.deck.position_of(go.task), ""
+        is_aboard = False
+        if number is not None and self.pose and (sensor := self.pose.sensor(number)).loaded:
+            is_aboard, name = True, other_name(deck.at(number), sensor)
         was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
-        name = other_name(deck, self.pose) if is_aboard and self.pose else ""
         evidence = self.evidence(go.task, is_aboard or was_aboard)
         return Ended(go.nonce, True, evidence=evidence, other_name=name)
 
@@ -467,9 +495,11 @@ class VehicleEnd:
         deck, pose, kind = self._file.deck, self.pose, Kind.INDUCT if loading else Kind.EJECT
         if pose is None or not self._context.floor.has(station) or kind_of(station) is not kind:
             return False
-        if loading:
-            return deck.label is None and sensor_agrees(deck, pose)
-        return deck.carries(task) and not deck.is_mistaken
+        if not loading:
+            return (number := deck.position_of(task)) is not None and not deck.at(number).is_mistaken
+        is_here = self._context.station_at(pose.cell) == station
+        goes_with_them = all(is_here and one.induct == station and one.task != task for one in deck.labels)
+        return goes_with_them and self.room > 0 and sensors_agree(deck, pose)
 
 
 def _is_settled(pose: Pose) -> bool:

@@ -11,6 +11,7 @@ from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.belt_cases import with_belt_cases
+from skerry_testbed.fuzz.bundle_cases import with_bundles
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.counting_chutes import with_counting_chutes
@@ -81,6 +82,7 @@ def fuzz(
     Those from 900,000,000 on have slow robots and distant chutes, and one is run for every eight.
     Those from 1,000,000,000 on have stands that a person tends, and one is run for every four.
     Those from 1,100,000,000 on break drops at chutes that only count, and one is run for every sixteen.
+    Those from 2,000,000,000 on give most kinds several load positions, and one is run for every two.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -99,6 +101,7 @@ def fuzz(
         chosen_seeds = with_distant_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_stands(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_counting_chutes(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_bundles(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

@@ -74,7 +74,7 @@ class ArrivalNemesis(Nemesis):
             if not state.deck or state.goal is None or physics.motion.ends_s[robot] > now + _LOOK_MS / 1000:
                 continue
             eject = simulation.fleet_setup.floor.station_at(state.goal) or 0
-            barcode = barcode_of(state.deck.task)
+            barcode = barcode_of((physics.parcels.bound_for(robot, eject) or state.deck).task)
             is_open = physics.active_faults.running(eject) and eject not in physics.full_chutes
             if eject >= Kind.EJECT and is_open and self._stops_left.get(barcode):
                 self._stops_left[barcode] -= 1

@@ -75,7 +75,9 @@ class Recovery:
 
     def _is_on_a_flat_robot(self, arrival: Arrival) -> bool:
         physics = self._simulation.physics
-        return any(label and label.task == arrival.task for label in map(physics.parcels.deck, physics.flat))
+        return any(
+            one.task == arrival.task for robot in physics.flat for one in physics.parcels.aboard(robot)
+        )
 
     def _is_stranded(self) -> bool:
         setup, flat = self._simulation.fleet_setup, self._simulation.physics.flat

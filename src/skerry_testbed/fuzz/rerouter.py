@@ -63,10 +63,11 @@ class Rerouter:
         for robot in physics.carriers():
             state = physics.state(robot, now)
             eject = fleet_setup.floor.station_at(state.cell if state.goal is None else state.goal)
-            if not (state.deck and eject and eject >= Kind.EJECT) or (state.deck.task, eject) in self._trips:
+            label = physics.parcels.bound_for(robot, eject)
+            if not (label and eject and eject >= Kind.EJECT) or (label.task, eject) in self._trips:
                 continue
-            self._trips.add((state.deck.task, eject))
-            arrival = replace(Arrival.of(state.deck.task, now, state.deck.induct, eject), nonce="")
+            self._trips.add((label.task, eject))
+            arrival = replace(Arrival.of(label.task, now, label.induct, eject), nonce="")
             to_go_s = state.to_go_s or state.to_go_m / state.speed_m_s
             if rng.random() < self._share / 2:
                 arrival_ms = ms_of(to_go_s) + self._nemesis.report_lag_ms

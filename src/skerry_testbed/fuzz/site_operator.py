@@ -430,7 +430,7 @@ class SiteOperator:
         if kind_of(node) is Kind.ROBOT:
             return parcels.deck(node) is not None
         labels = [label for belt in parcels.belts.values() for label in belt.values()]
-        labels += filter(None, map(parcels.deck, self._simulation.fleet_setup.robots))
+        labels += [label for robot in self._simulation.fleet_setup.robots for label in parcels.aboard(robot)]
         return any(node in (label.induct, label.eject) for label in labels)
 
     def _outage(self, kind: str, nodes: list[NodeId], for_s: float | None) -> None:

@@ -19,6 +19,7 @@ from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
+from skerry_testbed.fuzz.bundle_cases import BUNDLE_SEEDS, lender_of, with_positions
 from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, BrokenDropNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, ArrivalNemesis
@@ -98,10 +99,11 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
+    asked, seed = seed, lender_of(seed)
     if is_write_off(seed):
         return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
-    case = draw_any_case(seed)
+    case = with_positions(draw_any_case(seed)) if asked in BUNDLE_SEEDS else draw_any_case(seed)
     run_on |= not case.has_deadline
     site_changes &= not (case.cross_examined or case.keeps_its_plan)
     is_replanned = site_changes and (seed in REPLANNED_SOLID_SEEDS or is_replanned_with_scanners(seed, case))
@@ -190,11 +192,11 @@ def run_trial(
         elif open_at_s >= usual_end_s and not (run_on or case.config.client.polls or failures):
             failures += [Failure("not streamed", "only a read told an outcome")] * simulation.client.settled
         still_open = {violation.task for violation in violations if violation.clause == "no outcome"}
-        last_loaded = {handover.robot: handover.task for handover in history.of(events.Handover)}
+        aboard = simulation.physics.parcels.aboard
         failures += [
             Failure("stuck", f"{name_of(robot)} runs, but never got rid of its parcel")
             for robot in simulation.physics.carriers()
-            if not drained and last_loaded.get(robot) not in still_open  # which has failed the seed already
+            if not drained and still_open.isdisjoint(one.task for one in aboard(robot))  # or it has failed
         ]
         failures += [
             Failure("priority undone", f"{task}: a late copy replaced a priority that was acknowledged since")
@@ -223,7 +225,7 @@ def run_trial(
         except NodeFailed as error:
             failures = [_exception(error, out)]
     cpu_s = time.process_time() - started_s
-    measured = seed, failures, dict(reached), judged, virtual_s, cpu_s, settled
+    measured = asked, failures, dict(reached), judged, virtual_s, cpu_s, settled
     return Trial(*measured, overran=overran, ran_on=run_on, combined=combined)
 
 
@@ -286,6 +288,8 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"refused: {event.status}"
             case events.Flat():
                 yield "world: flat battery"
+            case events.Handover() if event.position:
+                yield "bundle: a further parcel was loaded"
             case events.Mispick():
                 yield "stand: a pick got nothing"
             case events.HeadNamed():

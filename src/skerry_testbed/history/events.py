@@ -313,6 +313,7 @@ class Handover(Event):
     robot: NodeId
     token: str
     lift_s: float = 0.0  # how long the lift took that has now ended
+    position: int = 0  # the robot's load position, from 0
 
     @property
     def began(self) -> float:
@@ -333,6 +334,7 @@ class Drop(Event):
     at: NodeId | None  # an eject station; None for a reject lane
     charge: float = 1.0  # the robot's, at a reject lane
     into_full: bool = False  # the chute was full already
+    position: int = 0  # from which the parcel has left
 
     @property
     def place(self) -> str:

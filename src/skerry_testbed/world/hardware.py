@@ -15,7 +15,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.orders import Order
 from skerry.model.ports import Label, Route, VehicleState
 from skerry.model.task_id import barcode_of
-from skerry.transfer.hardware import Aim, Lift, Pose
+from skerry.transfer.hardware import Aim, Lift, Pose, Sensed
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.picks import mishaps_of
@@ -24,12 +24,18 @@ from skerry_testbed.world.picks import mishaps_of
 class Sensors(NamedTuple):
     """What one node's hardware can tell. In a scenario without stands, all have everything."""
 
-    load: bool = True  # a vehicle's: whether anything is aboard
+    load: bool = True  # a vehicle's: whether anything is on each of its positions
     load_name: bool = True  # the barcode of that load
     label: bool = True  # its label
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
     tracks: bool = False  # a belt's controller knows where each parcel is, and can withdraw it
+
+    def show(self, parcel: Label | None) -> Sensed:
+        """Of a load position that has this parcel."""
+        if not (self.load and parcel):
+            return Sensed(False if self.load else None)
+        return Sensed(True, barcode_of(parcel.task) if self.load_name else "", parcel if self.label else None)
 
     @property
     def see_a_parcel_wait(self) -> bool:
@@ -173,7 +179,8 @@ class Hardware:
         physics, sensors = self._physics, self.sensors[robot]
         aim, stops = self._aims.get(robot, (None, 0))
         aim = aim if stops == physics.stops[robot] else None
-        done, deck = self._work(robot, aim, state, now), state.deck if sensors.load else None
+        done, positions = self._work(robot, aim, state, now), physics.fleet_setup.load_positions.get(robot, 1)
+        sensed = [sensors.show(physics.parcels.deck(robot, position)) for position in range(positions)]
         is_routed = state.goal is not None and state.goal == (aim[-1] if isinstance(aim, tuple) else aim)
         pose = Pose(
             state.cell,
@@ -181,17 +188,18 @@ class Hardware:
             state.halted,
             state.charge,
             state.docking,
-            loaded=deck is not None if sensors.load else None,
-            load_id=barcode_of(deck.task) if deck and sensors.load_name else "",
+            loaded=sensed[0].loaded,
+            load_id=sensed[0].load_id,
             last_lift=physics.lifts.latest(robot),
             finished_picks=None if sensors.load else physics.lifts.finished_picks(robot),
-            label=deck if sensors.label else None,
+            label=sensed[0].label,
             to_go_m=state.to_go_m if is_routed else None,
             to_go_s=state.to_go_s if is_routed else None,
             stop_cell=state.stop_cell,
             sight=state.sight,
             progress=physics.progress(robot),
             fumbled_lift=physics.lifts.fumbled.get(robot, ""),
+            positions=tuple(sensed) if positions > 1 else (),
         )
         return Report(self._aims_heard[robot], aim, pose)
 

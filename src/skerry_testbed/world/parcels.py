@@ -15,8 +15,8 @@ class Parcels:
         self.passed: set[tuple[NodeId, str]] = set()
         """The station and task of each parcel that has left a belt on a vehicle, or gone down a chute."""
         self._seen: set[ParcelFact] = set()
-        # Picks less drops. A machine that replays the log may come to the drop first.
-        self._decks: defaultdict[NodeId, dict[Label, int]] = defaultdict(dict)
+        # Picks less drops, by position and parcel. A machine that replays the log may come to the drop first.
+        self._decks: defaultdict[NodeId, dict[tuple[int, Label], int]] = defaultdict(dict)
 
     def apply(self, fact: ParcelFact) -> bool:
         """Returns False if it had been applied already."""
@@ -34,9 +34,9 @@ class Parcels:
             case Loaded():
                 self.belts[label.induct].pop(label.task, None)
                 self.passed.add((label.induct, label.task))
-                self._load(fact.robot, label, +1)
+                self._load(fact, +1)
             case Unloaded():
-                self._load(fact.robot, label, -1)
+                self._load(fact, -1)
                 if not fact.rejected:
                     self.passed.add((fact.at, fact.meant or label.task))  # a chute's sensor reads no label
         return True
@@ -44,13 +44,21 @@ class Parcels:
     def knows(self, fact: ParcelFact) -> bool:
         return fact in self._seen
 
-    def deck(self, robot: NodeId) -> Label | None:
-        for label, count in self._decks[robot].items():
-            if count > 0:
+    def deck(self, robot: NodeId, position: int | None = None) -> Label | None:
+        """The parcel on this position, or else any that is aboard."""
+        for (at, label), count in self._decks[robot].items():
+            if count > 0 and position in (None, at):
                 return label
         return None
 
-    def _load(self, robot: NodeId, label: Label, change: int) -> None:
-        deck = self._decks[robot]
-        if count := deck.pop(label, 0) + change:
-            deck[label] = count
+    def aboard(self, robot: NodeId) -> list[Label]:
+        return [label for (_, label), count in self._decks[robot].items() if count > 0]
+
+    def bound_for(self, robot: NodeId, eject: NodeId | None) -> Label | None:
+        """The parcel aboard whose label names this chute, or else any."""
+        return next((label for label in self.aboard(robot) if label.eject == eject), self.deck(robot))
+
+    def _load(self, fact: Loaded | Unloaded, change: int) -> None:
+        deck, key = self._decks[fact.robot], (fact.position, fact.label)
+        if count := deck.pop(key, 0) + change:
+            deck[key] = count

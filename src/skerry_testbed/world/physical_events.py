@@ -87,6 +87,7 @@ class Loaded(_Fact, frozen=True):
     robot: NodeId
     token: str
     lift_s: float = 0.0  # since it began
+    position: int = 0
 
 
 class Missed(_Fact, frozen=True):
@@ -107,6 +108,7 @@ class Unloaded(_Fact, frozen=True):
     charge: float = 1.0  # the robot's, if it uses the reject lane
     into_full: bool = False
     meant: str = ""  # the task for which the drop was ordered, if that is another
+    position: int = 0
 
 
 class FaultChange(_Fact, frozen=True):

@@ -19,7 +19,8 @@ Nothing ticks. Each robot has one timer, which is set for its next report or cha
 its berth, its charger and its battery up to date. A full chute has one too, for its emptying.
 
 Physics hides no bug: it never asks whether a parcel ought to change hands. A pick gets the parcel that is
-there (`picks`), and a drop lets go of what is aboard, even into a full chute. The history names the true one.
+there (`picks`), and a drop lets go of what is on its position, even into a full chute. The history names the
+true one.
 """
 
 import math
@@ -70,6 +71,8 @@ class Physics:
         self.lifts = Lifts()
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         """Asked as each lift ends."""
+        self.wrong_position: Callable[[NodeId, Lift], int | None] = lambda robot, lift: None
+        """Asked as each drop ends: the position that it empties by mistake, if it does."""
         self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
         """How often each robot has crashed, paused or run flat."""
@@ -320,22 +323,27 @@ class Physics:
         if now < self._handled_s[robot]:
             self.wake(robot, self._handled_s[robot])
             return
-        station, label = self._station_at(lift.cell), self.parcels.deck(robot)
+        station = self._station_at(lift.cell)
         if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
             self._fail_lift(began, station, now)
         elif lift.action == "pick":
             self._end_pick(began, station, now)
-        elif label:
-            rejected = lift.station == "reject"
-            charge = self.state(robot, now).charge if rejected else 1.0
-            into_full = not rejected and station in self.full_chutes
-            meant = "" if lift.task == label.task else lift.task
-            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge, into_full, meant))
-            if not rejected:
-                self._chutes.add_parcel(station, now)
-                self._sense_chute(station, now)
         else:
+            self._end_drop(robot, lift, station, now)
+
+    def _end_drop(self, robot: NodeId, lift: Lift, station: NodeId, now: float) -> None:
+        position = lift.position if (wrong := self.wrong_position(robot, lift)) is None else wrong
+        if (label := self.parcels.deck(robot, position)) is None:
             self.lifts.on_made(robot)
+            return
+        rejected = lift.station == "reject"
+        charge = self.state(robot, now).charge if rejected else 1.0
+        into_full = not rejected and station in self.full_chutes
+        meant = "" if lift.task == label.task else lift.task
+        self._decide(facts.Unloaded(now, label, robot, station, rejected, charge, into_full, meant, position))
+        if not rejected:
+            self._chutes.add_parcel(station, now)
+            self._sense_chute(station, now)
 
     def _end_pick(self, began: facts.LiftBegan, station: NodeId, now: float) -> None:
         robot, meant, is_stand = began.robot, began.lift.task, station in self.picks.stands
@@ -345,7 +353,7 @@ class Physics:
             if label.task != meant:
                 self._decide(facts.Missed(now, meant, robot, got_another=True))
             token = self.lifts.tokens.get((meant, robot), "")
-            self._decide(facts.Loaded(now, label, robot, token, now - began.t))
+            self._decide(facts.Loaded(now, label, robot, token, now - began.t, began.lift.position))
             return
         if label and mishap == "knocks_off":
             self._decide(facts.Diverted(now, label, knocked_off=True))

@@ -46,12 +46,16 @@ class FactRecorder:
             case facts.GateClosed():
                 self._write(events.Settled(fact.task))
             case facts.Loaded():
-                self._write(events.Handover(fact.label.task, fact.robot, fact.token, fact.lift_s))
+                self._write(
+                    events.Handover(fact.label.task, fact.robot, fact.token, fact.lift_s, fact.position)
+                )
             case facts.Missed():
                 self._write(events.Mispick(fact.task, fact.robot, fact.got_another))
             case facts.Unloaded():
                 at = None if fact.rejected else fact.at
-                self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge, fact.into_full))
+                self._write(
+                    events.Drop(fact.label.task, fact.robot, at, fact.charge, fact.into_full, fact.position)
+                )
             case facts.ChuteChanged():
                 self._write(events.Chute(fact.eject, fact.full))
             case facts.RanFlat():
@@ -179,7 +183,7 @@ class WorldRecorder(FactRecorder):
 
 def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
     """A history depends neither on the folder in which the scenario lay, nor on the keys that it has no use
-    for: those of solid robots, and those that name a fault's victims."""
+    for: those of solid robots and of several load positions, and those that name a fault's victims."""
     scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
     for table, key in [
         (scenario, "traffic"),
@@ -189,4 +193,6 @@ def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
     ]:
         if not table[key]:
             del table[key]
+    if scenario["fleet"]["load_positions"] == 1:
+        del scenario["fleet"]["load_positions"], scenario["fleet"]["multi_load_share"]
     return scenario

@@ -97,7 +97,7 @@ class Lifts:
         """`deck` is as the robot has found it at its start."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
-        self.was_a_pick = deck.label is not None
+        self.was_a_pick = bool(deck.labels)
         self._memory, self._polling = memory, polling
         self._inherited = deck.lift
         self._has_sensor = has_sensor
