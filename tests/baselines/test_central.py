@@ -282,3 +282,15 @@ def test_an_unknown_strategy_is_bad_input_that_lists_the_known_ones() -> None:
     assert any_strategy("central") is STRATEGY
     with pytest.raises(BadInput, match=r"cbba, central"):
         any_strategy("oracle")
+
+
+def test_parcels_that_one_robot_can_take_together_call_for_only_one() -> None:
+    hall = Corridor([5, 6, 7])
+    context = hall.context(WEST)
+    context.robots, context.load_positions = range(3), dict.fromkeys(range(3), 2)
+    hall.running[WEST] = hall.auctioneers[WEST] = STRATEGY.auctioneer(context, Mock(send=hall.up.append))
+    hall.auctioneers[WEST].open(2, hall.now)
+    for task in "abc":
+        hall.offer(task, WEST)
+    hall.goals_after(2)
+    assert sum(robot.is_awaited for robot in hall.robots) == 2
