@@ -2,6 +2,10 @@
 
 from typing import Any
 
+from msgspec import convert
+
+from skerry.api_schema import TourStop
+from skerry.archive.words import tour_in_words
 from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State
 
@@ -60,6 +64,8 @@ def _task_in_words(task: Any) -> str:
     seen = place and f"last seen at x={place['x']}, y={place['y']}"
     details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
     details += [task.get("priority") and f"priority {task['priority']}", _outlook_in_words(task)]
+    if tour := convert(task.get("tour", ()), tuple[TourStop, ...]):
+        details.append(tour_in_words(task["id"], tour, str))
     attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
     return f"{task['id']} ({_route_in_words(task)}{attempt}): {', '.join(filter(None, details))}"
 

@@ -9,7 +9,17 @@ problems into `alarms`. `cutoffs` lists the parcels at risk, and raises a destin
 `orders` finds out which robots have heard a pause, and `waits` which robot stands in whose way.
 """
 
-from skerry.api_schema import Evacuation, FleetOrders, FloorPlan, GoneTask, Place, StandStop, Station, Task
+from skerry.api_schema import (
+    Evacuation,
+    FleetOrders,
+    FloorPlan,
+    GoneTask,
+    Place,
+    StandStop,
+    Station,
+    Task,
+    TourStop,
+)
 from skerry.client.alarms import Alarm
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
@@ -53,5 +63,6 @@ __all__ = [
     "Station",
     "Submission",
     "Task",
+    "TourStop",
     "Unknown",
 ]

@@ -7,7 +7,8 @@ a station that could have heard the node: a poller that is itself cut off flags 
 
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -32,7 +33,7 @@ from skerry.model.telemetry import (
 )
 
 _ANSWER_S = 2.0
-_RECENT_S = 60.0
+_RECENT_S, _EARLIER_S = 60.0, 900.0
 _ASK_AGAIN_S = 0.5
 _OUTDATED_S = 15.0  # a chute that is heard so long after it said that it is full would have said so again
 _FIRST_REPORT_S = max(EJECT_STATUS_EVERY_S, REPORT_EVERY_S) + 2.0
@@ -121,23 +122,48 @@ class StatusPoller:
         self._refresh_floor(heard)
         if self.floor is None:
             return
-        for name in self.floor.robots:
-            if name not in self._expected_since:  # one that a later plan adds is expected only from now on
-                began = (
-                    one.listens_for(name)
-                    for one in heard.values()
-                    if is_first and _has_radio(one.station.name)
-                )
-                self._expected_since[name] = min(began, default=self._clock())
+        self._expect(self.floor.robots, [one for name, one in heard.items() if is_first and _has_radio(name)])
         # A retired station is told of no drain or undoing, and may not even know that it is retired.
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
             self._learn_drains(in_service)
             self._learn_chutes(in_service)
             self._orders = max((one.robots for one in in_service), key=_newness).orders
+        lately = self._round_began - _RECENT_S / 4
+        new = {name: one for name, one in heard.items() if self.answered_at.get(name, -inf) <= lately}
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
-            self._learn_robots(answer)
+            self._learn_robots(answer.robots, answer.robots_at)
             self._learn_ejects(answer)
+        self._ask_further_back(new, _RECENT_S, f"&within_s={_EARLIER_S:g}")
+        self._ask_further_back(new, _EARLIER_S, "")
+
+    def _expect(self, robots: list[str], listeners: list[_Answers]) -> None:
+        """A robot that a later plan adds is expected only from then on."""
+        now, added = self._clock(), {name for one in listeners for name in one.robots.added_s}
+        usual = min((one.robots_at - one.robots.listening_s for one in listeners), default=now)
+        for name in robots:
+            if name not in self._expected_since:
+                since = min(one.listens_for(name) for one in listeners) if name in added else usual
+                self._expected_since[name] = since
+
+    def _ask_further_back(self, stations: Mapping[str, _Answers], asked_s: float, limit: str) -> None:
+        """For the robots that nobody has seen in the last `asked_s`. In time each station meets most of the
+        fleet, so all their sightings together would take a large site many seconds to read."""
+        assert self.floor
+        names = [name for name, answer in stations.items() if answer.robots.listening_s > asked_s / 2]
+        since, seen = self._round_began - asked_s, self._sightings
+        lacking = (one for one in self.floor.robots if one not in seen or seen[one].made_by < since)
+        if not names or not (only := sum(1 << id_of(robot) for robot in lacking)):
+            return
+
+        def ask(name: str) -> tuple[RobotList, float] | None:
+            with suppress(Refused, Unknown):
+                reply = self._transport.ask(name, "GET", f"/v1/robots?only={only:x}{limit}", None, _ANSWER_S)
+                return reply.as_type(RobotList), self._clock()
+            return None
+
+        for answer in filter(None, self._transport.each(ask, names).values()):
+            self._learn_robots(*answer)
 
     def ask_until_heard(self, sleep: Callable[[float], None] = time.sleep) -> HubStatus:
         """One round, and more while all that is wrong is that some nodes have yet to make their first report.
@@ -184,14 +210,13 @@ class StatusPoller:
         return dict(sorted(stopped.items()))
 
     def _ask(self, name: str) -> _Answers | Station:
-        is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4
         ask = self._transport.ask
         try:
             reply = ask(name, "GET", "/v1/station", None, _ANSWER_S)
             if reply.unknown and reply.phase:
                 return Station(name=name, phase=reply.phase, detail=reply.detail)
             station = reply.as_type(Station)
-            path = f"/v1/robots?within_s={_RECENT_S:g}" if is_known else "/v1/robots"
+            path = f"/v1/robots?within_s={_RECENT_S:g}"
             robots, robots_at = ask(name, "GET", path, None, _ANSWER_S).as_type(RobotList), self._clock()
             ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(EjectList)
         except Refused as refusal:
@@ -219,14 +244,14 @@ class StatusPoller:
             self._places.append(place)
         return self._place_numbers[place]
 
-    def _learn_robots(self, answer: _Answers) -> None:
-        self._robots_silent_after_s = answer.robots.silent_after_s
-        for seen in answer.robots.robots:
+    def _learn_robots(self, answer: RobotList, answered_at: float) -> None:
+        self._robots_silent_after_s = answer.silent_after_s
+        for seen in answer.robots:
             cell = self._number_of(seen.place) if seen.place else 0
             state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
             rest = seen.highest_level, seen.orders, self._number_of(seen.waits_at) if seen.waits_at else None
             report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state, False, *rest)
-            sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
+            sighting, known = Sighting(report, answered_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
 
     def _learn_ejects(self, answer: _Answers) -> None:

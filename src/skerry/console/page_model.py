@@ -146,6 +146,7 @@ class Step(Struct, frozen=True):
 class ParcelTrace(Struct, frozen=True):
     standing: ParcelState
     steps: list[Step]
+    tour: str = ""  # with which other parcels it shares its robot
 
 
 class Waiting(Struct, frozen=True):

@@ -4,11 +4,10 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from math import inf
 
-import numpy as np
-
 from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Robot, Station
 from skerry.client.site_problems import wait_in_words
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
+from skerry.console.tally import Tally
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import Trends, trends
 from skerry.floors.floor import Cell
@@ -53,14 +52,15 @@ def frame_of(
     t: float,
     floor: FloorPlan,
     status: HubStatus,
-    entries: Sequence[TaskEntry],
+    open_entries: Sequence[TaskEntry],
+    tally: Tally,
     unread: list[str],
     age_s: float,
 ) -> Frame:
     stations = _stations_of(floor.inducts, status)
-    on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
+    on_belts = [entry for entry in open_entries if entry.task.state in (State.WAITING, State.CLAIMED)]
     queues = {**Counter(entry.task.induct for entry in on_belts), **dict.fromkeys(unread, UNKNOWN)}
-    saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
+    saved, picked_up, delivered = tally.times
     figures = Trends(None, [], []) if unread else trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
     robots, ejects, labelled = status.robots, status.ejects, NodeLabels(floor.labels).in_text
     cell_of = _cell_finder(floor)
@@ -138,12 +138,6 @@ def _out_of_service(stations: Sequence[Station], status: HubStatus) -> list[str]
 def _view_of(eject: Eject) -> ChuteView:
     state = ", ".join(filter(None, ["closed" * eject.closed, eject.condition]))
     return ChuteView(state, eject.full, eject.drained)
-
-
-def _times(entry: TaskEntry) -> tuple[float, float, float]:
-    """A parcel whose arrival has no time has no belt wait either."""
-    delivered = entry.ended if entry.task.state is State.DELIVERED else inf
-    return entry.saved, entry.picked_up if entry.saved < inf else inf, delivered
 
 
 def _state_of(station: Station) -> StationState:

@@ -12,18 +12,20 @@ import threading
 import time
 import zlib
 from bisect import bisect_right
-from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import Future
 from functools import partial
 from math import inf
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from pathlib import Path
+from typing import TypeVar, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.archive import ArchivedTask
+from skerry.archive.lookup import with_tour
+from skerry.archive.words import tour_in_words
 from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
@@ -41,18 +43,24 @@ from skerry.console.page_model import (
     Waiting,
 )
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
+from skerry.console.tally import Tally, tally_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
 from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import is_barcode
-from skerry.model.tasks import ON_THE_BELT, State
+from skerry.model.tasks import ON_THE_BELT
 
 log = logging.getLogger(__name__)
 
 _ROUND_S = 2.0
+_REST_A_STATION_S = 0.02
 _STALE_S = 10.0
 _LOOK_UP_AGAIN_S = 5.0
+_TASKS_A_SECOND = 20_000  # for which an answer about all tasks is kept
+_ANSWERS_KEPT = 64
+
+T = TypeVar("T")
 
 
 class SiteView:
@@ -70,6 +78,7 @@ class SiteView:
         self._carried_to: dict[str | None, Place | None] = {}  # where each loaded robot was last seen
         self._layout: FloorView | None = None
         self._frames: list[tuple[float, bytes]] = []  # replaced whole, so that readers need no lock
+        self._answers: dict[Hashable, tuple[float, object]] = {}  # likewise
         self._looked_up = ("", -inf)
         self._looking: Future[None] | None = None
 
@@ -112,8 +121,10 @@ class SiteView:
         return [name for name in names if now - self.tasks.whole_at.get(name, -inf) > _STALE_S]
 
     def start(self) -> None:
-        for round_of_reads in (self.poll_status_once, self.read_tasks_once):
-            threading.Thread(target=_repeat, args=(round_of_reads,), daemon=True).start()
+        """The tasks of a large site are read less often, which leaves time for the frames."""
+        rest_s = min(len(self._client.inducts) * _REST_A_STATION_S, _STALE_S / 3)
+        for chore in ((self.poll_status_once, 0.0), (self.read_tasks_once, rest_s)):
+            threading.Thread(target=_repeat, args=chore, daemon=True).start()
 
     def poll_status_once(self) -> None:
         self._client.reload()
@@ -132,7 +143,7 @@ class SiteView:
         now = self._now()
         age_s = now - max(self.poller.answered_at.values())
         unread = self._unread  # before the entries, which another thread adds to
-        frame = frame_of(now, floor, status, self.tasks.table.entries(), unread, age_s)
+        frame = frame_of(now, floor, status, self.tasks.table.open_entries(), self._tally(), unread, age_s)
         kept = kept[bisect_right(kept, now - TREND_S, key=itemgetter(0)) :]
         self._frames = [*kept, (now, zlib.compress(msgpack.encode(frame), 1))]
 
@@ -162,24 +173,20 @@ class SiteView:
         return replace(frame, first=frames[0][0], last=frames[-1][0])
 
     async def status(self, t: float) -> PageStatus:
-        silent, entries = self._unread, self.tasks.table.entries()
-        failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
-        unended = [entry for entry in entries if not entry.task.ended]
+        silent, tally = self._unread, self._tally()
+        unended = sorted(self.tasks.table.open_entries(), key=attrgetter("saved"))
         near = (one for one in unended if one.task.at_risk or _cutoff_in_s(one) < NEAR_CUTOFF_S)
         urgent = [one for one in near if not one.task.overdue]
         troubles = [
             *[entry for entry in unended if entry.task.overdue][:LISTED],
             *heapq.nsmallest(LISTED, urgent, key=_need_of_help),
-            *heapq.nlargest(LISTED, failed, key=lambda entry: entry.ended),
+            *tally.failed,
         ]
-        since = self._now() - TREND_S
-        delivered = [one.task for one in entries if one.task.state is State.DELIVERED and one.ended > since]
-        by_destination = Counter(task.destination for task in delivered if task.destination)
         return PageStatus(
             troubles=[self._state_of(entry) for entry in troubles],
             silent=silent,
-            by_chute=Counter(task.eject for task in delivered).most_common(),
-            by_destination=by_destination.most_common(LISTED),
+            by_chute=tally.by_chute,
+            by_destination=tally.by_destination,
             archive=self._archive.trouble,
             archive_warning=self._archive.warning,
         )
@@ -202,21 +209,42 @@ class SiteView:
             on_belt = entry.task.state in ON_THE_BELT
             return entry.task.id == text, on_belt and is_named(entry.task), entry.saved
 
-        entries = self.tasks.table.entries()
-        matches = (entry for entry in entries if wanted in entry.task.id.lower() or is_named(entry.task))
+        def best_matches() -> list[str]:
+            entries = self.tasks.table.entries()
+            if not text:
+                return [one.task.uid for one in heapq.nlargest(limit, entries, key=attrgetter("saved"))]
+            matches = (one for one in entries if wanted in one.task.id.lower() or is_named(one.task))
+            return [one.task.uid for one in heapq.nlargest(limit, matches, key=rank)]
+
+        matches = filter(None, map(self.tasks.table.get, self._recent(("search", text), best_matches)))
         forgotten = [entry for entry in archived if self.tasks.table.get(entry.task.uid) is None]
         found = heapq.nlargest(limit, [*matches, *forgotten], key=rank)
         return [self._state_of(entry) for entry in found]
 
     async def trace(self, task: str, t: float) -> ParcelTrace | None:
         entry = self.tasks.table.get(task) or await asyncio.to_thread(self._archive.get, task)
-        return (
-            None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry, self.labels)))
-        )
+        if entry is None:
+            return None
+        others = (one.task for one in self.tasks.table.entries() if one.task.trip == entry.task.trip)
+        tour = with_tour(entry.task, others).tour
+        company = f"It is {tour_in_words(entry.task.id, tour, self.labels.label)}." if tour else ""
+        return ParcelTrace(self._state_of(entry), list(steps_of(entry, self.labels)), company)
 
     async def on_belts(self, destination: str) -> Waiting:
-        tasks = (entry for entry in self.tasks.table.entries() if entry.task.destination == destination)
+        tasks = (entry for entry in self.tasks.table.open_entries() if entry.task.destination == destination)
         return Waiting([self._state_of(one) for one in tasks if one.task.state in ON_THE_BELT], self._unread)
+
+    def _tally(self) -> Tally:
+        return self._recent("tally", lambda: tally_of(self.tasks.table.entries(), self._now() - TREND_S))
+
+    def _recent(self, question: Hashable, go_through_all: Callable[[], T]) -> T:
+        """On a large site an answer is used again for a few seconds, however many pages are open."""
+        now, kept_s = self._now(), len(self.tasks.table) // _TASKS_A_SECOND
+        answers = {key: one for key, one in self._answers.items() if now < one[0] + kept_s}
+        if question not in answers:
+            answers = dict(list(answers.items())[-_ANSWERS_KEPT:]) | {question: (now, go_through_all())}
+            self._answers = answers
+        return cast(T, answers[question][1])
 
     def _look_up(self, barcode: str) -> None:
         """Asks the replicas of unread ledgers. No search waits for that, since the page searches again."""
@@ -278,7 +306,7 @@ def _need_of_help(entry: TaskEntry) -> tuple[bool, bool, float]:
     return not entry.task.at_risk, cutoff_in_s < 0, cutoff_in_s
 
 
-def _repeat(round_of_reads: Callable[[], None]) -> None:
+def _repeat(round_of_reads: Callable[[], None], rest_s: float) -> None:
     while True:
         began = time.monotonic()
         try:
@@ -286,4 +314,4 @@ def _repeat(round_of_reads: Callable[[], None]) -> None:
         except Exception:  # the page says that its news is old, and the next round may succeed
             if threading.main_thread().is_alive():
                 log.exception("a round of questions to the stations failed")
-        time.sleep(max(_ROUND_S / 4, began + _ROUND_S - time.monotonic()))
+        time.sleep(max(_ROUND_S / 4, rest_s, began + _ROUND_S - time.monotonic()))

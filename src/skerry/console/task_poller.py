@@ -41,12 +41,19 @@ class TaskTable:
         self._entries: dict[str, TaskEntry] = {}  # by uid
         self._open: dict[str, set[str]] = {}  # by station
 
+    def __len__(self) -> int:
+        return len(self._entries)
+
     def get(self, uid: str) -> TaskEntry | None:
         return self._entries.get(uid)
 
     def entries(self) -> list[TaskEntry]:
         with self._lock:
             return list(self._entries.values())
+
+    def open_entries(self) -> list[TaskEntry]:
+        with self._lock:
+            return [self._entries[uid] for uids in self._open.values() for uid in uids]
 
     def open_tasks(self, induct: str) -> list[Task]:
         with self._lock:
@@ -74,9 +81,9 @@ class TaskTable:
 
     def prune(self, ended_before: float, inducts: Collection[str]) -> None:
         """Also drops the open tasks of stations that the site no longer has, which nobody would update."""
-        for entry in self.entries():
-            if entry.ended < ended_before or not (entry.task.ended or entry.task.induct in inducts):
-                self.discard(entry.task)
+        old, kept = [entry for entry in self.entries() if entry.ended < ended_before], set(inducts)
+        for entry in (*old, *(one for one in self.open_entries() if one.task.induct not in kept)):
+            self.discard(entry.task)
 
 
 class TaskPoller:

@@ -117,6 +117,7 @@ export class Parcels {
     const isOpenOnASite = this.plan.mode === "site" && ["waiting", "claimed", "picked_up"].includes(state);
     route.push(isOpenOnASite && expected(expectedIn), atRisk && "at risk", priority && `priority ${priority}`);
     $("route").textContent = route.filter(Boolean).join(" · ");
+    $("tour").textContent = story.tour;
     $("note").textContent = note;
     $("parcel-commands").hidden = !isOpenOnASite;
     $("priority-commands").hidden = !isOpenOnASite;

@@ -69,10 +69,16 @@ async def read_floor(backend: GivenBackend) -> FloorPlan:
 async def list_robots(
     backend: GivenBackend,
     within_s: Annotated[float | None, Query(ge=0, description="Leave out older sightings.")] = None,
+    only: Annotated[
+        str | None,
+        Query(
+            pattern="^[0-9a-f]{1,8192}$", description="A hexadecimal number, whose bit N asks for robot-N."
+        ),
+    ] = None,
 ) -> RobotList:
     """The robots as this station last heard of them. Another station may have heard more lately."""
     now = backend.now()
-    since = -inf if within_s is None else now - within_s
+    since, wanted = -inf if within_s is None else now - within_s, -1 if only is None else int(only, 16)
     robots = [
         RobotSighting(
             name=name_of(report.robot),
@@ -89,8 +95,10 @@ async def list_robots(
             orders=report.orders,
             waits_at=backend.known_place(report.waits_at),
         )
-        for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
-        if made_by >= since
+        for report, made_by in sorted(
+            one for one in backend.station.telemetry.robots.values() if one.made_by >= since
+        )
+        if wanted >> report.robot & 1
     ]
     is_retired = backend.health().phase == "retired"  # it is then told of no drain or undoing
     return RobotList(
