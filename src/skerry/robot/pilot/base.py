@@ -115,7 +115,10 @@ class Base:
 
         It checks its circle as it begins each part of a turn, so the parts are small where another may back
         into the circle. Where another may drive through it, the turn ends once a corner has swung out."""
-        turn_rad, paths, speeds = self._turn_rad(), self._passing_by, self.limits.speeds
+        self._add_turn_by(self._turn_rad())
+
+    def _add_turn_by(self, turn_rad: float) -> None:
+        paths, speeds = self._passing_by, self.limits.speeds
         self._run_up_m = 0.0
         is_whole = not paths and self.limits.backs_within_m < inf
         parts = 1 if is_whole else ceil(abs(turn_rad) / speeds.turn_step_rad)
@@ -133,13 +136,15 @@ class Base:
             self._turn_ends = self.last_point
 
     def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
-        """To which a vehicle on this cell's middle can back without turning, if it may."""
-        limits, facing = self.limits, rect(1, progress.heading_rad)
+        """To which a vehicle on this cell's middle can back after a slight turn at most, if it may."""
+        limits, facing, middle = self.limits, rect(1, progress.heading_rad), self.limits.middle(cell)
+        is_passed = limits.passing_by(cell, ON_A_POINT_M)
+        most_rad, behind = limits.speeds.turn_step_rad if is_passed else SLIGHT_BEND_RAD, None
         for other in limits.neighbours(cell) if limits.backs_within_m == inf else ():
-            run = (limits.middle(cell) - limits.middle(other)) / facing
-            if run.real > ON_A_POINT_M and abs(run.imag) < ON_A_POINT_M / 2:
-                return other
-        return None
+            run = (middle - limits.middle(other)) / facing
+            if run.real > ON_A_POINT_M and abs(phase(run)) < most_rad:
+                most_rad, behind = abs(phase(run)), other
+        return behind
 
     def can_back_up(self, cell: Cell, progress: Progress) -> bool:
         return (
@@ -150,6 +155,8 @@ class Base:
         """Backs the vehicle onto the first cell of its way. It backs straight, if that ends near enough."""
         middle, facing = self.limits.middle(self.way[0]), rect(1, self._heading)
         aside_m = ((self._end - middle) / facing).imag
+        if abs(aside_m) > ON_A_POINT_M:
+            self._add_turn_by(phase((self._end - middle) / facing))
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
         self._may_be_met, self._run_up_m = True, 0.0

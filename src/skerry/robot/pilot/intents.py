@@ -3,7 +3,7 @@
 Times in a beacon count from when it is said, so no clock has to agree. Any beacon may be lost or late.
 """
 
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from math import inf
 from struct import Struct
@@ -12,7 +12,8 @@ from typing import NamedTuple
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 
-MOST_BASE, MOST_NEXT = 5, 3
+MOST_BASE, MOST_NEXT, MOST_DUE = 5, 7, 3
+_MOST_CELLS = 11  # with the times, they fit `MOST_VEHICLE_BYTES`
 
 _STANDS, _NEXT_SHIFT, _BASE_MASK = 0x80, 4, 0x0F
 _TICKS_A_S = 100
@@ -35,7 +36,12 @@ class Intent(NamedTuple):
     next_cells: Sequence[Cell] = ()
     """A vehicle that names none is stopping at the end of its base."""
     due: Sequence[float] = ()
-    """For each of those, when it wants to release it, or has first wanted to."""
+    """For the first of those, when it wants to release each, or has first wanted to."""
+
+    @property
+    def path(self) -> Sequence[Cell]:
+        """As in `clearance.py`."""
+        return (*self.stops_on, *self.next_cells)
 
     @property
     def stops_on(self) -> Sequence[Cell]:
@@ -45,15 +51,17 @@ class Intent(NamedTuple):
 @cache
 def _layout(first_byte: int) -> Struct:
     base, coming = first_byte & _BASE_MASK, (first_byte & ~_STANDS) >> _NEXT_SHIFT
-    return Struct(f"<Bh{base + coming}I{coming}h")
+    return Struct(f"<Bh{base + coming}I{min(coming, MOST_DUE)}h")
 
 
 def packed(intent: Intent, now: float) -> bytes:
     base, stands = intent.base[-MOST_BASE:], intent.stands_since is not None
-    first_byte = len(base) | len(intent.next_cells) << _NEXT_SHIFT | _STANDS * stands
+    coming = intent.next_cells[: _MOST_CELLS - len(base)]
+    first_byte = len(base) | len(coming) << _NEXT_SHIFT | _STANDS * stands
     times = now if intent.stands_since is None else intent.stands_since, *intent.due
     since, *due = (max(-_MOST_TICKS, min(round((at - now) * _TICKS_A_S), _MOST_TICKS)) for at in times)
-    return _layout(first_byte).pack(first_byte, since, *base, *intent.next_cells, *due)
+    due += [_MOST_TICKS] * (min(len(coming), MOST_DUE) - len(due))
+    return _layout(first_byte).pack(first_byte, since, *base, *coming, *due)
 
 
 def unpacked(part: bytes, said_at: float) -> Intent | None:
@@ -61,9 +69,9 @@ def unpacked(part: bytes, said_at: float) -> Intent | None:
     if not part or len(part) < (layout := _layout(part[0])).size or not (count := part[0] & _BASE_MASK):
         return None
     _, since, *rest = layout.unpack_from(part)
-    cells = (len(rest) + count) // 2
+    cells = count + ((part[0] & ~_STANDS) >> _NEXT_SHIFT)
     stands_since = said_at + since / _TICKS_A_S if part[0] & _STANDS else None
-    due = [said_at + ticks / _TICKS_A_S for ticks in rest[cells:]]
+    due = [said_at + ticks / _TICKS_A_S for ticks in rest[cells:] if ticks < _MOST_TICKS]
     return Intent(rest[:count], stands_since, rest[count:cells], due)
 
 
@@ -106,18 +114,19 @@ class Neighbours:
                 return True
         return False
 
-    def crowd(self, cells: Iterable[Cell], own: Set[Cell], now: float) -> bool:
-        """Whether another's base has one of these cells, and doesn't end on one of a vehicle's `own`."""
-        return any(
-            cell in intent.base and intent.base[-1] not in own
-            for cell in cells
-            for _, _, intent in self._naming(cell, self._heard(now), now)
-        )
+    def around(self, cells: Iterable[Cell], now: float) -> list[tuple[NodeId, Intent]]:
+        """Those that name any of these cells. An old beacon says nothing of when cells are due."""
+        heard, needles = self._heard(now), [cell.to_bytes(4, "little") for cell in cells]
+        near = [one for one in heard if any(needle in one[2] for needle in needles)]
+        return [
+            (sender, intent if now < said_at + _DUE_KEPT_S else intent._replace(due=()))
+            for sender, said_at, intent in self._fresh(near, now)
+        ]
 
     def come_sooner(self, cell: Cell, origin: Cell, due: float, now: float) -> bool:
         """Whether the cell is due earlier to one that comes by another way."""
         for sender, said_at, intent in self._naming(cell, self._heard(now), now):
-            if cell in intent.next_cells and now < said_at + _DUE_KEPT_S:
+            if cell in intent.next_cells[: len(intent.due)] and now < said_at + _DUE_KEPT_S:
                 at = intent.next_cells.index(cell)
                 its_origin = intent.next_cells[at - 1] if at else intent.base[-1]
                 if its_origin != origin and (intent.due[at], sender) < (due, self._me):
@@ -130,9 +139,13 @@ class Neighbours:
         return self._latest
 
     def _naming(self, cell: Cell, heard: Sequence[Heard], now: float) -> list[tuple[NodeId, float, Intent]]:
-        needle, found = cell.to_bytes(4, "little"), []
+        needle = cell.to_bytes(4, "little")
+        return self._fresh([one for one in heard if needle in one[2]], now)
+
+    def _fresh(self, heard: Sequence[Heard], now: float) -> list[tuple[NodeId, float, Intent]]:
+        found = []
         for sender, said_at, part in heard:
-            if needle in part and (intent := unpacked(part, said_at)):
+            if intent := unpacked(part, said_at):
                 kept_s = _DRIVING_KEPT_S if intent.stands_since is None else _STANDING_KEPT_S
                 if now < said_at + kept_s:
                     found.append((sender, said_at, intent))

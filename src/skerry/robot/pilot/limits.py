@@ -10,7 +10,7 @@ Places are complex numbers of metres. A rival is turned and shifted so that the 
 """
 
 from cmath import phase
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from enum import IntEnum
 from functools import lru_cache
 from itertools import pairwise
@@ -18,7 +18,6 @@ from math import ceil, cos, inf, pi, sin
 from typing import NamedTuple
 
 from skerry.floors.floor import Cell, Floor
-from skerry.floors.graph import Graph
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import Crossings
 from skerry.floors.waypoints import node_at
@@ -76,10 +75,6 @@ class Limits:
         self._error_m = 2 * speeds.scanner.position_error_m
         self.backs_within_m = self._backs_within_m()
         """A vehicle that is further past a middle doesn't back up to it. Infinite if it always may."""
-        self.touching: Mapping[Cell, tuple[Cell, ...]] = {}
-        """For each cell of a track that has any, the others on which a vehicle could bar one on this."""
-        if isinstance(floor.ground, Graph):
-            self.touching = floor.ground.touching_within(speeds.scanner.clear_m / floor.cell_m)
         self._middles: dict[Cell, complex] = {}
         self._unseen: dict[Cell, tuple[tuple[float, float], ...]] = {}
         self._steps: dict[int, Step] = {}
@@ -122,6 +117,9 @@ class Limits:
         """The free cells that a step joins to this one, in either direction."""
         near = self._ground.neighbours(cell) if self.floor.tracks else self._ground.within(cell, 1)
         return [other for other in near if self.floor.free.flat[other]]
+
+    def lanes_out(self, cell: Cell) -> list[Cell]:
+        return [one for one in self.neighbours(cell) if self._lanes.item(self._ground.move(cell, one), cell)]
 
     def _backs_within_m(self) -> float:
         """A vehicle's rear field is too short to keep it out of the circle of one that is turning. It is

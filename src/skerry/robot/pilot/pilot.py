@@ -1,10 +1,10 @@
 """Decides when to release the next cell of a route, and says what the navigator and other robots are told.
 
 A cell is released just in time to keep the vehicle from braking, unless a beacon shows it held or due
-earlier to another. On tracks, the cells that touch it count as well.
+earlier to another. On tracks, `right_of_way` has to allow it as well.
 """
 
-from collections import deque
+from itertools import pairwise
 from math import inf
 
 from skerry.floors.floor import Cell
@@ -14,9 +14,11 @@ from skerry.model.orders import Order, Progress
 from skerry.model.ports import NodeContext, Route
 from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
-from skerry.robot.pilot.intents import MOST_NEXT, Intent, Neighbours, packed
+from skerry.robot.pilot.clearance import clearance_of
+from skerry.robot.pilot.intents import MOST_DUE, MOST_NEXT, Intent, Neighbours, packed
 from skerry.robot.pilot.limits import Limits, limits_of
 from skerry.robot.pilot.passages import Passages
+from skerry.robot.pilot.right_of_way import RightOfWay
 from skerry.robot.pilot.standstills import Standstills
 
 _WAITING_S, _DRIVING_S, _RESTING_S = 0.25, 0.5, 1.0  # at most, between two steps
@@ -25,11 +27,9 @@ _SAME_S = 0.2  # for so long it neither looks nor speaks again, unless its base 
 _EARLY_S = 0.15  # a step that comes so early for a release makes it, and spares another step
 _ASKS_S = 0.9  # before a release is due, it asks for the grant
 _DEFERS_S = 2.0  # at most, to one that is due earlier at a free cell, and doesn't take it
+_DEFERS_ON_TRACKS_S = 4.0  # the other may still wait for the vehicle ahead, which this one may follow
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
-_STAYS_BACK_S = 30.0  # after it has made room
 _SIGHT_STEPS = 3  # along the route, beyond the base
-_JUST = 2  # cells
-_TRAIL = 8  # cells
 
 
 class Pilot:
@@ -45,7 +45,6 @@ class Pilot:
         self._progress: Progress | None = None
         self._reported_at = self._rests_since = self._spoke_at = -inf
         self._spoke_of: tuple[object, ...] = ()
-        self._trail: deque[Cell] = deque(maxlen=_TRAIL)  # the cells that it has last left
         self._wanted: tuple[Cell, Cell] | None = None  # the step that is due, and not yet released
         self._needs_since = self._free_since = inf  # that step
 
@@ -112,7 +111,7 @@ class Pilot:
         if progress != self._progress:
             self._observe(progress)
         standstills.step(cell, progress, is_done=is_done, is_kept=is_kept)
-        if base.limits.touching and (self._wanted or standstills.is_held_up) and not is_kept:
+        if base.limits.floor.tracks and (self._wanted or standstills.is_held_up) and not is_kept:
             standstills.make_room(cell, progress, is_in_the_way=self._is_in_the_way(cell, progress))
         is_ready = (base.is_over or base.order.points) and not standstills.backs
         spare_s = self._release(cell, progress) if is_ready else inf
@@ -136,12 +135,11 @@ class Pilot:
         return limits_of(self._context.floor, self._context.equipment, self._beacons.terms.crossings)
 
     def _observe(self, progress: Progress) -> None:
-        base, before, cell = self._base, self._progress, self._base.way[0]
+        base, before = self._base, self._progress
         self._progress, self._reported_at = progress, self._alarm.now
         if not base.is_over:
             self._rests_since = self._alarm.now
         if base.on_progress(progress):
-            self._trail.append(cell)
             self._standstills.barred_before.clear()
         self._standstills.on_progress(before, progress)
 
@@ -177,7 +175,7 @@ class Pilot:
         return inf
 
     def _may_enter(self, origin: Cell, cell: Cell) -> bool:
-        base, now, neighbours = self._base, self._alarm.now, self._neighbours
+        base, now, neighbours, passages = self._base, self._alarm.now, self._neighbours, self._passages
         if self._wanted != (origin, cell):
             self._wanted, self._needs_since, self._free_since = (origin, cell), now, inf
         if self._standstills.yields(cell):
@@ -186,45 +184,41 @@ class Pilot:
         is_held = neighbours.hold(
             cell, origin, now, base.limits.turns, stands=not base.steps, follows=follows
         )
-        near = list[Cell]()
-        if not is_held and cell in base.limits.touching and not self._is_plain_track(cell):
-            own = self._own_cells()
-            near = [one for one in base.limits.touching[cell] if one not in own]
-            is_held = neighbours.crowd(near, own, now)
-        self._free_since = inf if is_held else min(self._free_since, now)
-        if is_held or self._passages.is_granted():
-            return not is_held
-        for one in (cell, *near) if now < self._free_since + _DEFERS_S else ():
-            if neighbours.come_sooner(one, origin, self._needs_since, now):
+        if is_held or ((on_tracks := self._right_of_way()) and on_tracks.must_wait(follows=follows)):
+            self._free_since = inf
+            return False
+        self._free_since = min(self._free_since, now)
+        if on_tracks:
+            if now < self._free_since + _DEFERS_ON_TRACKS_S and on_tracks.must_defer(self._needs_since):
                 return False
+        elif (
+            not passages.is_granted()
+            and now < self._free_since + _DEFERS_S
+            and neighbours.come_sooner(cell, origin, self._needs_since, now)
+        ):
+            return False
         if not self._standstills.barred_before:
-            self._passages.ask()
-        return self._alarm.is_past(self._passages.waits_until(self._free_since))
+            passages.ask()
+        return passages.is_granted() or self._alarm.is_past(passages.waits_until(self._free_since))
 
-    def _is_plain_track(self, cell: Cell) -> bool:
-        """Whether the next cell touches only those just before and after it, where vehicles may follow."""
+    def _right_of_way(self) -> RightOfWay | None:
+        """None on a grid, and if no other vehicle is heard to be near the way."""
         base = self._base
-        along = [*self._trail, *base.way[: base.steps + 2 + _JUST]][-2 * _JUST - 1 :]
-        return all(one in along for one in base.limits.touching[cell])
-
-    def _own_cells(self) -> set[Cell]:
-        """It doesn't wait for a vehicle on one of these. That one follows it, or is beside it and so near
-        already that to wait could be to wait for ever. After making room, it waits for the latter too."""
-        base, touching = self._base, self._base.limits.touching
-        held, ahead = base.way[: base.steps + 1], base.way[base.steps + 1 : base.steps + 1 + _TRAIL]
-        if self._alarm.now < self._standstills.made_room_at + _STAYS_BACK_S:
-            return {*held, *self._trail}
-        return {one for cell in held for one in (cell, *touching.get(cell, ()))}.difference(ahead).union(
-            self._trail
-        )
+        if not base.limits.floor.tracks:
+            return None
+        clearance = clearance_of(base.limits)
+        path = clearance.way_on(base.way[base.steps :], 1 + MOST_NEXT)
+        near = {cell for step in pairwise(path) for cell in clearance.barring(*step)}
+        others = self._neighbours.around(near, self._alarm.now)
+        return RightOfWay(clearance, self._context.me, path, others) if others else None
 
     def _is_in_the_way(self, cell: Cell, progress: Progress) -> bool:
         base = self._base
-        touching = base.limits.touching.get(cell, ())
         if self._standstills.is_held_up:
-            return bool(touching) or progress.field_violated
-        beside = [one for one in touching if one not in self._trail and one not in base.way[: 1 + _JUST]]
-        return base.is_over and bool(self._neighbours.standing_on(beside, self._alarm.now))
+            return progress.field_violated or clearance_of(base.limits).is_tight(cell)
+        return (
+            base.is_over and (right_of_way := self._right_of_way()) is not None and right_of_way.is_locked()
+        )
 
     def _look(self, cell: Cell) -> tuple[Cell, ...]:
         base, now = self._base, self._alarm.now
@@ -238,13 +232,27 @@ class Pilot:
         seen += self._standstills.barred_before
         return tuple(sorted(set(seen))) if seen else ()
 
+    def _beyond(self, way: list[Cell], on_a_grid: int) -> list[Cell]:
+        """The cells after the way's first that a beacon names."""
+        limits = self._base.limits
+        return (
+            clearance_of(limits).way_on(way, 1 + MOST_NEXT)[1:]
+            if limits.floor.tracks
+            else way[1 : 1 + on_a_grid]
+        )
+
     def _intent(self, cell: Cell, progress: Progress, spare_s: float) -> Intent:
         base, now, standstills = self._base, self._alarm.now, self._standstills
         is_barred = standstills.barred_since < now - _WAITING_S
+        on_tracks = base.limits.floor.tracks
         if is_barred or standstills.backs or not (base.order.points or base.is_over):
-            return Intent(sorted({*base.ends_of_its_step(cell, progress)}), standstills.moved_at)
-        coming = base.way[base.steps + 1 : base.steps + 1 + (1 if self._wanted else MOST_NEXT)]
+            ends = [*dict.fromkeys(base.ends_of_its_step(cell, progress))]
+            if standstills.backs and on_tracks:
+                return Intent(ends[::-1], standstills.moved_at, base.way[:1] * (base.way[0] not in ends))
+            return Intent(ends, standstills.moved_at, self._beyond(base.onward_from(ends[-1]), 0))
+        count = min(1 if self._wanted else MOST_DUE, len(base.way) - base.steps - 1)
+        coming = self._beyond(base.way[base.steps : base.steps + 1 + MOST_NEXT], count)
         first = self._needs_since if self._wanted else now + min(spare_s, _RESTING_S)
         step_s = base.limits.floor.cell_m / base.limits.speeds.top_m_s
-        due = [first + place * step_s for place in range(len(coming))]
+        due = [first + place * step_s for place in range(count)]
         return Intent(base.way[: base.steps + 1], None if base.steps else standstills.moved_at, coming, due)

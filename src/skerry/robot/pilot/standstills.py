@@ -33,7 +33,7 @@ class Standstills:
         self.barred_before: dict[Cell, float] = {}
         """Each cell with when that was last so. It is emptied once the vehicle gets to another cell."""
         self.barred_since = inf
-        self.moved_at = self.made_room_at = -inf
+        self.moved_at = -inf
         self._context, self._base, self._passages, self._alarm = context, base, passages, alarm
         self._cancelled_at = self._yields_until = -inf
         self._restarts_at = -inf  # after a protective stop
@@ -92,7 +92,7 @@ class Standstills:
             and (behind := base.cell_behind(cell, progress)) is not None
         ):
             self._back_away_from(cell)
-            base.way, self.made_room_at = [behind, *base.way], now
+            base.way = [behind, *base.way]
 
     def _find_the_way(self, cell: Cell, progress: Progress) -> None:
         """For a vehicle that has no order left. It may be anywhere."""
