@@ -115,10 +115,13 @@ class Base:
 
         It checks its circle as it begins each part of a turn, so the parts are small where another may back
         into the circle. Where another may drive through it, the turn ends once a corner has swung out."""
-        self._add_turn_by(self._turn_rad())
+        self._add_turn_by(self._turn_rad(), self.end_cell)
 
-    def _add_turn_by(self, turn_rad: float) -> None:
-        paths, speeds = self._passing_by, self.limits.speeds
+    def _add_turn_by(self, turn_rad: float, cell: Cell) -> None:
+        paths, speeds = (
+            self.limits.passing_by(cell, abs(self._end - self.limits.middle(cell))),
+            self.limits.speeds,
+        )
         self._run_up_m = 0.0
         is_whole = not paths and self.limits.backs_within_m < inf
         parts = 1 if is_whole else ceil(abs(turn_rad) / speeds.turn_step_rad)
@@ -132,7 +135,7 @@ class Base:
             ):
                 return
             self._heading, least = heading, list(map(min, least, breadths))
-            self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=heading))
+            self._add(Point(self._end.real, self._end.imag, cell, facing_rad=heading))
             self._turn_ends = self.last_point
 
     def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
@@ -151,12 +154,13 @@ class Base:
             abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
         )
 
-    def add_reverse(self) -> None:
-        """Backs the vehicle onto the first cell of its way. It backs straight, if that ends near enough."""
+    def add_reverse(self, cell: Cell) -> None:
+        """Backs the vehicle from this cell onto the first of its way. It backs straight if that ends near
+        enough, and otherwise turns first."""
         middle, facing = self.limits.middle(self.way[0]), rect(1, self._heading)
         aside_m = ((self._end - middle) / facing).imag
         if abs(aside_m) > ON_A_POINT_M:
-            self._add_turn_by(phase((self._end - middle) / facing))
+            self._add_turn_by(phase((self._end - middle) / facing), cell)
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
         self._may_be_met, self._run_up_m = True, 0.0

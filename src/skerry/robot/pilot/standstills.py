@@ -111,7 +111,7 @@ class Standstills:
         self.backs = (self.backs or is_sent_back) and base.can_back_up(behind, progress)
         if self.backs:
             base.way = base.onward_from(behind)
-            base.add_reverse()
+            base.add_reverse(cell)
         elif self._closes_up:
             base.way, self._closes_up = base.onward_from(ahead), False
             base.add_closing_up()
