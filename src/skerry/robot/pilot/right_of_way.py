@@ -6,7 +6,6 @@ So it takes no step after which it and another would be *locked*: neither could 
 
 from collections.abc import Sequence
 
-from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.robot.pilot.clearance import Clearance, Path
 from skerry.robot.pilot.intents import Intent
