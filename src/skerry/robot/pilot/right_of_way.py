@@ -32,7 +32,7 @@ class RightOfWay:
         return any(self._waits_for(intent, follows=follows) for _, intent in self._others)
 
     def must_defer(self, due: float) -> bool:
-        """Whether it would have to wait for another, once that has released the cells that are due earlier."""
+        """Whether it would have to wait for another, once that has released the cells due earlier."""
         for sender, intent in self._others:
             count = sum((at, sender) < (due, self._me) for at in intent.due)
             if count and not self._clearance.bars(self._path[0], intent.path[: count + 1]):
