@@ -23,3 +23,15 @@ def test_an_overflow_is_named_once(state, eject, words):
     }
     task |= {"ejects": ["eject-1", "eject-2"], **dict.fromkeys(("last_seen", "reason", "robot", "overdue"))}
     assert tasks_in_words(task) == f"P (induct-0 to {words}): {state}"
+
+
+def test_a_parcel_is_shown_with_the_others_on_its_robot():
+    task = {"id": "B", "induct": "induct-0", "attempt": 1, "state": "picked_up", "eject": "eject-1"}
+    task |= dict.fromkeys(("last_seen", "reason", "robot", "overdue"))
+    stops = zip("ABC", ("delivered", "picked_up", "picked_up"), strict=True)
+    task["tour"] = [
+        {"id": one, "eject": f"eject-{n}", "state": state} for n, (one, state) in enumerate(stops)
+    ]
+    assert tasks_in_words(task).endswith(
+        "parcel 2 of 3 on its robot's trip, after A for eject-0 (delivered), before C for eject-2"
+    )

@@ -19,8 +19,8 @@ class Hub:
         self.overrides = {}  # fields of an answer, by station and path
         self.poller = StatusPoller(self, lambda: self.now)
 
-    def each(self, call):
-        return {name: call(name) for name in self.started}
+    def each(self, call, names=None):
+        return {name: call(name) for name in names or self.started}
 
     def ask(self, name, method, path, *_):
         reply = self._usual_answer(name, path)

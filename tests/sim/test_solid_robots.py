@@ -87,6 +87,7 @@ def test_a_carrier_whose_chute_a_dead_robot_blocks_reports_that_it_is_held_up():
     assert not sightings[1].report.held_up
     site.save("P1")
     assert site.run(60, lambda: sightings[1].report.held_up)
+    assert site.run(60, lambda: sightings[1].report.waits_at == site.physics.state(0, site.now).cell)
 
 
 def test_a_robot_that_is_called_back_for_its_loading_drives_round_another(monkeypatch):

@@ -32,6 +32,10 @@ class Navigator(Protocol):
     clock: LogicalClock
     """Lights run by it. The robot's node keeps it in step with the others'."""
 
+    @property
+    def waits_at(self) -> Cell | None:
+        """For the robot's reports: the cell that is taken, while the robot is held up."""
+
     def on_plan(self) -> None: ...
 
     def locate(self, state: VehicleState) -> VehicleState:
@@ -56,6 +60,8 @@ class _Order(NamedTuple):
 
 
 class DirectNavigator:
+    waits_at: Cell | None = None
+
     def __init__(self, context: NodeContext, vehicle: Vehicle) -> None:
         self._context = context
         self._floor = floor = context.floor

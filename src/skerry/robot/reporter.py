@@ -1,6 +1,7 @@
 """What a robot reports of itself, for people to look at (`model.telemetry`)."""
 
 from skerry.model import formats
+from skerry.model.cell import Cell
 from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.real_hardware import Real
 from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport
@@ -22,7 +23,13 @@ class Reporter:
         return report._replace(site_is_real=self._site_is_real, highest_level=formats.PROTOCOL_LEVEL).pack()
 
     def packed(
-        self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
+        self,
+        state: VehicleState,
+        drained: bool,
+        now: float,
+        held_up: bool,
+        fault: VehicleFault | None,
+        waits_at: Cell | None = None,
     ) -> bytes:
         activity = _activity(state, drained)
         if activity is Activity.QUEUING and fault is VehicleFault.BLOCKED:  # by the one before it in the line
@@ -36,6 +43,7 @@ class Reporter:
             loaded=state.deck is not None,
             activity=activity,
             held_up=held_up,
+            waits_at=waits_at,
             fault=fault,
             site_is_real=self._site_is_real,
             highest_level=formats.PROTOCOL_LEVEL,

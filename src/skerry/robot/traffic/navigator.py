@@ -71,6 +71,10 @@ class TrafficNavigator:
         self._guide_at = self._in_line_at = -inf
 
     @property
+    def waits_at(self) -> Cell | None:
+        return self._driver.blocker if self._driver and self.held_up_until == inf else None
+
+    @property
     def is_settled(self) -> bool:
         return bool(self._stack) and self._stack[-1].is_settled
 
