@@ -76,6 +76,13 @@ def test_a_pause_is_one_alarm_and_the_robots_that_lack_it_another():
     assert "robot-0 has not heard the last order, and may still be paused" in words(hub)
 
 
+def test_a_paused_robot_that_runs_low_is_named():
+    hub = Hub(ROBOTS[:1])
+    hub.overrides = {("induct-0", "/v1/robots"): PAUSE}
+    hub.details = {"robot-0": at(1, activity="paused", orders=77, charge=0.04)}
+    assert hub.at(100, ALIVE) == [("paused", "the fleet"), ("robot_low", "robot-0")]
+
+
 def test_a_report_from_before_a_resume_does_not_count_as_having_heard_it():
     hub = Hub(ROBOTS[:2])
     hub.at(100, ALIVE)

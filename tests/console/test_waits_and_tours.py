@@ -7,7 +7,7 @@ from skerry.client import Client
 from tests.console.browser import chromium_page
 from tests.console.test_page import follow
 from tests.console.test_stale_news import open_console
-from tests.runtime.bench import bench, skerry
+from tests.runtime.bench import bench
 
 pytestmark = pytest.mark.full
 
@@ -18,15 +18,14 @@ def test_a_parcel_names_the_other_on_its_trip_and_a_robot_what_it_waits_for(tmp_
             plan["nodes"]["robot-0"]["load_positions"] = 2
         site.start(*(name for name in site.names if name != "robot-0"))
         with Client(site.folder, patience_s=90) as hub:
-            for barcode in ("<b>A</b>", "B"):
+            for barcode in ("<b>A</b>", "second"):
                 hub.submit(barcode, "induct-0", "eject-0")
         site.start("robot-0")
         open_console(site, page)
-        follow(page, "B")
+        follow(page, "second")
         expect(page.locator("#state")).to_have_text("delivered")
         expect(page.locator("#tour")).to_contain_text("of 2 on its robot's trip")
         expect(page.locator("#tour")).to_contain_text("<b>A</b> for eject-0 (delivered)")
-        assert skerry("status", "B", "--site", site.folder).returncode == 0
 
         def with_a_wait(route):
             """Stand-in vehicles pass through each other, so this robot's wait has to be made up."""

@@ -166,7 +166,7 @@ def test_all_nodes_agree_when_a_pause_and_a_resume_cross(apart_s):
 
 
 @each_kind
-def test_no_robot_crosses_a_paused_place_and_the_others_work_on(toml):
+def test_no_robot_crosses_a_paused_place_and_no_carrier_is_given_up_there(toml):
     site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
     order(site, "pause", "middle", True)
     barcodes = load(site, 2)
@@ -208,11 +208,12 @@ def test_robots_that_are_sent_to_a_place_deliver_first_and_stay_there_until_rele
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(("seed", "positions"), [(1, 1), (2, 1), (3, 2)])
 @pytest.mark.parametrize("scanner", [None, Scanner()], ids=["holds", "scanners"])
-def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanner, seed):
+def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanner, seed, positions):
     demo = read_scenario(SCENARIOS / "demo.toml")
     scenario = replace(demo, seed=seed, scanner=scanner, duration_s=120, drain_s=400)
+    scenario = replace(scenario, fleet=replace(demo.fleet, load_positions=positions))
     places = {"west": (0, 0, 20, 15), "aisle": (25, 0, 27, 40)}
     fleet_setup, random = FleetSetup(scenario, scenario.read_floor()), Random(seed)
     simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(places=places))

@@ -34,7 +34,6 @@ _HEAD = MARK + b"\xc1o" + b"halt" + NOBODY.to_bytes(2)
 _STATE_BYTES = 22  # at most
 _FRAME_GAP_S = 0.03
 _END_REPEATED_S = 8.0
-_UNPROVEN = -1  # the version of a state that was heard under a revoked key
 
 _decode = msgpack.Decoder(list[ServiceState]).decode
 
@@ -78,7 +77,7 @@ class OrderRelay:
         self._places = {FLEET, *map(subject_of, context.orders.places)}
         kept = [state for state in self.states.values() if self.knows(state.node)]
         if self._revoked_in != context.site_key_revoked_in and not self._saved:
-            kept = [replace(state, version=_UNPROVEN) for state in kept if is_in_force(state)]
+            kept = unproven(kept)
         self._revoked_in = context.site_key_revoked_in
         self.states = {state.node: state for state in kept}
         self._talks = {subject: talk for subject, talk in self._talks.items() if subject in self.states}
@@ -152,6 +151,11 @@ class OrderRelay:
             talk.at = now + (_SURE_GAP_S if talk.sure else _pace_of(state).gap_s) * random.uniform(1, 2)
         radio.send(_HEAD + mac_for(self._context.site_key).close(NOBODY, 0, msgpack.encode(states)))
         self._context.recorder.count("order_frames")
+
+
+def unproven(states: Sequence[ServiceState]) -> list[ServiceState]:
+    """Orders that were heard under a revoked key stay in force, until a station says anything else."""
+    return [replace(state, version=-1) for state in states if is_in_force(state)]
 
 
 def _pace_of(state: ServiceState) -> _Pace:

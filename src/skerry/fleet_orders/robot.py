@@ -7,7 +7,7 @@ from math import inf
 from msgspec import DecodeError, msgpack
 
 from skerry.fleet_orders.places import cells_in
-from skerry.fleet_orders.relay import OrderRelay
+from skerry.fleet_orders.relay import OrderRelay, unproven
 from skerry.fleet_orders.subjects import FLEET, digest_of, is_about_a_place, is_in_force, subject_of
 from skerry.floors.floor import Cell
 from skerry.model.ledger_rows import ServiceState
@@ -26,7 +26,9 @@ class RobotOrders:
         self._context, self._disk = context, disk
         self._stored: list[ServiceState] = []
         with suppress(DiskError, DecodeError, KeyError):  # the neighbours will tell it again
-            self._stored = msgpack.decode(disk.load()[_KEY], type=list[ServiceState])
+            revoked_in, self._stored = msgpack.decode(disk.load()[_KEY], type=tuple[int, list[ServiceState]])
+            if revoked_in != context.site_key_revoked_in:
+                self._stored = unproven(self._stored)
         self._is_new = bool(self._stored)
         if self._is_new:
             self.relay.due = -inf
@@ -56,7 +58,7 @@ class RobotOrders:
         is_changed = has_news and (kept != self._stored or self._context.orders.digest != digest)
         if kept != self._stored:
             try:
-                self._disk.commit({_KEY: msgpack.encode(kept)})
+                self._disk.commit({_KEY: msgpack.encode((self._context.site_key_revoked_in, kept))})
                 self._stored = kept
             except DiskError:
                 self._context.recorder.count("disk_error")

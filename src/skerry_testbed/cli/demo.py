@@ -14,7 +14,7 @@ from skerry_testbed.world.scenario import SCENARIOS, shipped_scenarios
 @click.option("--out", default="runs/demo", type=click.Path(path_type=Path), help="The run's folder.")
 @click.pass_context
 def demo(context: click.Context, out: Path) -> None:
-    """Run 30 solid robots as real processes through a split, a crash and a pause. Show them in a browser."""
+    """Run 30 robots with scanners as real processes through a split, a crash and a pause, in a browser."""
     from skerry_testbed.cli.run import run
 
     context.invoke(run, scenario=SCENARIOS / "demo.toml", out=out)

@@ -141,7 +141,7 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
-        if self._context.orders.has_a_pause:  # robots may stand at the dock in vain
+        if self._context.orders.fleet_is_paused:  # robots may stand at the dock in vain
             return
         head_waits_for_a_chute = self._head.task and self._queue.obstacle(self._head.task)
         if (robot := self._auctioneer.waiting_in_vain()) is not None and not head_waits_for_a_chute:
