@@ -13,7 +13,7 @@ from skerry_testbed.fuzz.belt_cases import BELT_SEEDS
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS
-from skerry_testbed.fuzz.harsh_cases import FIRST_HARSH_SEED
+from skerry_testbed.fuzz.harsh_cases import FIRST_HARSH_SEED, draw_any_case
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
@@ -25,6 +25,10 @@ from skerry_testbed.world.scenario import BurstSpec
 
 BUNDLE_SEEDS = range(2_000_000_000, 2_100_000_000)
 
+LEAST_SENSOR_SHARE = 0.75  # of the vehicles, since one with no load sensor carries one parcel
+
+_CANDIDATES = 5
+_ANY_SITE_EVERY = 10
 _FIRST_OF_EACH_KIND = (
     0,
     FIRST_ONE_WAY_SEED,
@@ -53,11 +57,16 @@ def with_bundles(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
 
 
 def lender_of(seed: int) -> int:
-    """The seed whose case this one borrows. Any but a bundle seed has its own."""
+    """The seed whose case this one borrows. Any but a bundle seed has its own.
+
+    Most choose the candidate with the fewest belts, where parcels share robots more often and ledgers cost less.
+    """
     if seed not in BUNDLE_SEEDS:
         return seed
     turn, kind = divmod(seed - BUNDLE_SEEDS.start, len(_FIRST_OF_EACH_KIND))
-    return _FIRST_OF_EACH_KIND[kind] + turn % len(SOLID_SEEDS)  # the smallest of those ranges
+    first = _FIRST_OF_EACH_KIND[kind] + turn * _CANDIDATES % len(SOLID_SEEDS)  # the smallest of those ranges
+    candidates = range(first, first + (_CANDIDATES if turn % _ANY_SITE_EVERY else 1))
+    return min(candidates, key=lambda one: len(draw_any_case(one).floor.inducts))
 
 
 def with_positions(case: Case) -> Case:

@@ -19,7 +19,7 @@ from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
-from skerry_testbed.fuzz.bundle_cases import BUNDLE_SEEDS, lender_of, with_positions
+from skerry_testbed.fuzz.bundle_cases import BUNDLE_SEEDS, LEAST_SENSOR_SHARE, lender_of, with_positions
 from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, BrokenDropNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, ArrivalNemesis
@@ -114,6 +114,8 @@ def run_trial(
     usual_nemesis = of_transfers if case.slow_transfers else Nemesis
     kind_of_nemesis = next((kind for seeds, kind in _NEMESES.items() if seed in seeds), usual_nemesis)
     nemesis = kind_of_nemesis(case.scenario.rng("gremlins"))
+    if asked in BUNDLE_SEEDS and isinstance(nemesis, TransferNemesis):
+        nemesis.with_sensors = max(nemesis.with_sensors, LEAST_SENSOR_SHARE)
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)
