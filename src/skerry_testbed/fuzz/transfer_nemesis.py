@@ -58,10 +58,12 @@ def with_slow_transfers(seeds: Sequence[int]) -> list[int]:
 
 
 class TransferNemesis(Nemesis):
+    least_sensor_share = 0.0  # of the vehicles, which sense their loads
+
     def __init__(self, rng: Random) -> None:
         super().__init__(rng)
         self._links["interlock"] = self._link_faults()
-        self.with_sensors = rng.choice((1, 1, 0.5, 0))  # the share of the vehicles
+        self._with_sensors = rng.choice((1, 1, 0.5, 0))  # the share of the vehicles
         self._with_scanners = rng.choice((0, 0, 0.5, 1))  # and of the stations, and of those vehicles' decks
         self._partners: dict[NodeId, NodeId] = {}  # with whom each node last exchanged a signal
         self._loses_deck_files = rng.random() < 0.3
@@ -92,7 +94,8 @@ class TransferNemesis(Nemesis):
 
     def sensors(self, node: NodeId) -> Sensors:
         draw = self._rng.random
-        load, scanner, gate = draw() < self.with_sensors, *(draw() < self._with_scanners for _ in range(2))
+        load = draw() < max(self._with_sensors, self.least_sensor_share)
+        scanner, gate = (draw() < self._with_scanners for _ in range(2))
         has = {"robot": {"load sensor": load}, "induct": {"scanner": scanner, "sensor": gate}}
         kind = kind_of(node).name.lower()
         for sensor, has_it in has.get(kind, {"sensor": gate}).items():

@@ -115,7 +115,7 @@ def run_trial(
     kind_of_nemesis = next((kind for seeds, kind in _NEMESES.items() if seed in seeds), usual_nemesis)
     nemesis = kind_of_nemesis(case.scenario.rng("gremlins"))
     if asked in BUNDLE_SEEDS and isinstance(nemesis, TransferNemesis):
-        nemesis.with_sensors = max(nemesis.with_sensors, LEAST_SENSOR_SHARE)
+        nemesis.least_sensor_share = LEAST_SENSOR_SHARE
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)

@@ -69,7 +69,8 @@ class UpkeepNemesis(BeltNemesis):
                 simulation.timeline.after(at_ms, partial(trouble, rng.choice(nodes)))
 
     def sensors(self, node: NodeId) -> Sensors:
-        sensors = Sensors(*(self._rng.random() < 0.5 for _ in Sensors._fields))
+        shares = (max(0.5, self.least_sensor_share) if one == "load" else 0.5 for one in Sensors._fields)
+        sensors = Sensors(*(self._rng.random() < share for share in shares))
         return sensors._replace(tracks=sensors.tracks and kind_of(node) is Kind.INDUCT)
 
     def driver(self, station: NodeId, hardware: EmulatedConveyor, context: NodeContext) -> Conveyor:
