@@ -31,6 +31,7 @@ class Body(BenchChassis):
     """The vehicle itself, which outlasts its robot's process."""
 
     def __init__(self, positions):
+        self.reads_labels = False
         super().__init__(FLOOR, FLOOR.cell_of(HOME), 2.0, HANDLING_S)
         self.on, self.in_the_chute, self.rejected = [None] * positions, [], []
         self.made, self.wrong_position, self.blind, self.names_positions = set(), None, (), True
@@ -41,7 +42,10 @@ class Body(BenchChassis):
             self.make(aim)
         if not self.names_positions:
             return replace(pose, loaded=any(self.on))
-        sensed = (Sensed(None if n in self.blind else bool(one)) for n, one in enumerate(self.on))
+        labels = [label(one) if one and self.reads_labels else None for one in self.on]
+        sensed = (
+            Sensed(None if n in self.blind else bool(one), "", labels[n]) for n, one in enumerate(self.on)
+        )
         return replace(pose, positions=tuple(sensed))
 
     def make(self, lift):
@@ -268,8 +272,23 @@ def test_a_drop_from_the_wrong_position_delivers_nothing_though_the_chute_counts
     if "restarts" in robot:
         rig.start()
     assert not rig.is_delivered("A") and rig.body.in_the_chute == ["B"]
-    assert robot == "stays down" or set(rig.aboard.values()) == {UNKNOWN_PARCEL.task}
-    assert rig.state.dropped is None
+    if robot != "stays down":  # its chute hears that B may be anywhere, and turns it away
+        assert (rig.aboard, rig.state.dropped) == ({0: UNKNOWN_PARCEL.task, 1: "B"}, None)
+        assert Evidence.MISTAKEN in rig.state.loads[1].evidence and not rig.begin_drop("B")
+
+
+def test_a_scanner_saves_the_parcels_that_a_wrong_drop_has_not_touched():
+    rig = Rig(3).pick("A", "B", "C").drive_to(EJECT)
+    rig.body.wrong_position, rig.body.reads_labels = 1, True
+    assert rig.begin_drop("A") and not rig.is_delivered("A", within_s=20)
+    rig.body.wrong_position = None
+    assert rig.aboard == {0: UNKNOWN_PARCEL.task, 1: "B", 2: "C"}
+    assert rig.begin_drop("C") and rig.is_delivered("C")
+    for task in ("B", UNKNOWN_PARCEL.task):
+        rig.vehicle.reject(task)
+        rig.run(2)
+        assert rig.state.rejected is None
+    assert (rig.body.in_the_chute, rig.body.rejected, rig.aboard) == (["B", "C"], ["A"], {})
 
 
 @pytest.mark.parametrize("is_pushed_clear", [False, True])

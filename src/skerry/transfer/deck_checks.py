@@ -14,6 +14,7 @@ has to be shown, and a change on one that no lift explains puts them all in doub
 
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.ports import UNKNOWN_PARCEL
 from skerry.transfer.deck import Deck, Position
 from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose, Sensor
@@ -31,9 +32,9 @@ def sensors_agree(deck: Deck, pose: Pose, *, apart_from: int | None = None) -> b
 
 def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
     position, loaded = deck.at(number), pose.sensor(number).loaded
-    if loaded is None:
-        return not (position.has_a_known_parcel and deck.has_others(number))
-    return loaded == (position.label is not None)
+    if position.label and deck.has_others(number):  # one that is bound for a reject lane holds no other up
+        return bool(loaded) or not position.has_a_known_parcel
+    return loaded in (None, position.label is not None)
 
 
 def room(deck: Deck, pose: Pose, planned: int) -> int:
@@ -160,7 +161,16 @@ def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
     vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
     is_empty = sensor.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else sensor.label or UNKNOWN_PARCEL
-    return Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)
+    kept = Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)
+    lift = deck.lift
+    if not ((lift.delivers if lift else deck.dropped) and position.label) or is_behind(deck, pose):
+        return kept
+    if lift and lift.position == number:  # its chute may have counted another parcel, and would wait for ever
+        return replace(kept, label=label and UNKNOWN_PARCEL) if deck.has_others(number) else kept
+    if position.has_a_known_parcel and not sensor.loaded:  # it may be in that chute, so it is not just lost
+        kept = kept.with_doubt(position.label.task, Evidence.MISTAKEN)
+        return replace(kept, label=position.label, has_vanished=True)
+    return kept
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
