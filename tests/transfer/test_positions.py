@@ -243,6 +243,16 @@ def test_an_unexplained_change_puts_every_parcel_in_doubt(change, restarts):
     assert set(rig.aboard.values()) == {UNKNOWN_PARCEL.task} and not rig.body.in_the_chute
 
 
+def test_a_parcel_that_has_vanished_keeps_no_other_from_the_reject_lane():
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    rig.body.on[1] = None
+    rig.run(6)
+    for _ in "AB":
+        rig.vehicle.reject(UNKNOWN_PARCEL.task)
+        rig.run(2)
+    assert (rig.body.rejected, rig.aboard, rig.state.room) == (["A"], {}, 2)
+
+
 def test_a_sensor_may_flicker():
     rig = Rig().pick("A", "B").drive_to(EJECT)
     rig.body.on[1] = None

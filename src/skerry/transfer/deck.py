@@ -101,8 +101,8 @@ class Deck(Struct, frozen=True):
         return self.position_of(task) is not None
 
     def has_others(self, number: int) -> bool:
-        """Whether a parcel is on any other position than this."""
-        return any(one.label for n, one in enumerate(self.positions) if n != number)
+        """Whether a parcel is on any other position than this, or is being rejected from one."""
+        return any(one.label or self.lift_at(n) for n, one in enumerate(self.positions) if n != number)
 
     def doubt_of(self, task: str) -> Evidence:
         doubt = Evidence.NONE
