@@ -47,19 +47,6 @@ class Wishes(NamedTuple):
     charger: Cell | None
 
 
-def end_of_delivery(
-    context: NodeContext, state: VehicleState, label: Label, lift_ends_in_s: float
-) -> tuple[Cell, float]:
-    """Where a carrier will be rid of that parcel, and in how long."""
-    cell = context.floor.cell_of(drop_off(context.floor, label.eject))
-    if cell in (state.goal, state.cell) or not context.floor.has(label.induct):
-        to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
-    else:  # the vehicle has no route yet
-        to_go_s = context.travel.from_induct_s(label.induct, cell, state.speed_m_s)
-    is_dropping = state.handling and state.cell == cell
-    return cell, max(0.0, lift_ends_in_s) + (0.0 if is_dropping else to_go_s + context.handling_s)
-
-
 class JobChooser:
     def __init__(
         self,

@@ -17,7 +17,7 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.model.strategy import Bidder
 from skerry.robot import spare_charge
-from skerry.robot.course import Course
+from skerry.robot.course import Course, drop_off
 from skerry.robot.dock_session import DockSession
 from skerry.robot.store import RobotStore
 
@@ -129,6 +129,22 @@ class Tour:
         return is_untried or (
             is_free and spare_charge.affords_a_question(self._context, state, other.drop_off)
         )
+
+    def end(self, state: VehicleState, lift_ends_in_s: float) -> tuple[Cell, float]:
+        """Where the deck will be empty, and in how long. The state's `deck` is the first parcel."""
+        context, floor, label = self._context, self._context.floor, state.deck
+        assert label is not None
+        cell = floor.cell_of(drop_off(floor, label.eject))
+        if cell in (state.goal, state.cell) or not floor.has(label.induct):
+            to_go_s = state.to_go_m / state.speed_m_s if state.to_go_s is None else state.to_go_s
+        elif state.dropped:  # the vehicle has no route yet, from a chute or from the belt
+            to_go_s = context.travel.between_s(state.cell, cell, state.speed_m_s)
+        else:
+            to_go_s = context.travel.from_induct_s(label.induct, cell, state.speed_m_s)
+        is_dropping = state.handling and state.cell == cell
+        first_s = max(0.0, lift_ends_in_s) + (0.0 if is_dropping else to_go_s + context.handling_s)
+        cell, rest_s = self.rest(state) or (cell, 0.0)
+        return cell, first_s + rest_s
 
     def rest(self, state: VehicleState) -> tuple[Cell, float] | None:
         """With several parcels aboard: where the tour ends, and how long after the first unloading."""
