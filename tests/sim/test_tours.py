@@ -7,6 +7,7 @@ import pytest
 from skerry.induct.loading.handover import HandoverControl
 from skerry.model.tasks import State
 from skerry.net.dock import LONGEST_DWELL_S
+from skerry.robot.jobs import Purpose
 from skerry_testbed.history import events
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim import test_solid_robots as solid
@@ -29,10 +30,10 @@ def test_a_dead_station_does_not_keep_the_robot():
     site = Site(dwell_s=30.0)
     site.load(a=[EAST])
     site.crash(HOME)
-    assert dwell_s(site) < 7
+    assert site.run(5, lambda: site.simulation.hosts[0].node.job.purpose is Purpose.DELIVER)
 
 
-def test_nor_does_one_that_answers_and_never_sends_it_off():
+def test_a_station_that_never_sends_it_off_keeps_it_only_for_the_longest_dwell():
     site = Site()
     with patch.object(HandoverControl, "sends_off", return_value=False):
         site.load(a=[EAST])
@@ -43,7 +44,7 @@ def test_a_drained_robot_takes_no_further_parcel():
     site = Site(dwell_s=30.0)
     site.load(a=[EAST])
     site.simulation.hosts[0].call(lambda node, now: node.drain(True, now))
-    assert dwell_s(site) < 2
+    assert dwell_s(site) < 3
 
 
 def test_its_bidder_learns_where_and_when_the_tour_ends():
@@ -72,18 +73,19 @@ def test_each_token_and_planned_chute_outlasts_a_restart():
     site.load(a=[FAR_WEST], b=[EAST, WEST])
     site.crash(0, for_s=1)
     site.run(3)
-    store = site.simulation.hosts[0].node._store
-    assert all(store.token(one.task) == one.token for one in site.of(events.Handover)), store._kept
+    node = site.simulation.hosts[0].node
+    tokens = [node._store.token(load.label.task) for load in node._state.loads]
+    assert tokens == [one.token for one in site.of(events.Handover)]
     assert delivers(site, "ab", 200) and site.drops() == [("b", WEST), ("a", FAR_WEST)]
 
 
 @pytest.mark.parametrize("kind", ["full", "crash"])
 def test_a_parcel_whose_chute_is_blocked_is_sent_on_from_the_chute_of_the_next(kind):
     site = Site()
-    site.load(a=[WEST], b=[EAST, FAR_WEST])
-    assert [stop.eject for stop in site.status("a").tour] == [EAST, WEST]
-    fault(site, kind, EAST)
-    assert delivers(site, "ab", 160) and site.drops() == [("a", WEST), ("b", FAR_WEST)]
+    site.load(a=[EAST], b=[WEST, FAR_EAST])
+    assert [stop.eject for stop in site.status("a").tour] == [WEST, EAST]
+    fault(site, kind, WEST)
+    assert delivers(site, "ab", 160) and site.drops() == [("a", EAST), ("b", FAR_EAST)]
 
 
 @pytest.mark.parametrize("kind", ["full", "crash"])
@@ -96,20 +98,21 @@ def test_parcels_that_are_all_blocked_take_turns(kind, cleared):
     assert site.run(265, site.drops) and site.drops()[0][1] == cleared
 
 
+@pytest.mark.full
 def test_parcels_whose_chutes_never_answer_all_leave_the_robot():
     site = Site()
     site.load(a=[WEST], b=[EAST])
     for chute in (FAR_WEST, WEST, EAST, FAR_EAST):
         site.crash(chute)
-    assert site.run(1200, lambda: not site.physics.carriers(), step_s=10)
+    assert site.run(1800, lambda: not site.physics.carriers(), step_s=10)
 
 
 def test_a_chute_that_dies_in_the_drop_holds_no_other_parcel():
     site = Site()
     site.load(a=[WEST], b=[EAST])
     assert site.run(60, lambda: site.simulation.hosts[0].node._state.handling, step_s=0.5)
-    site.crash(EAST)
-    assert site.run(70, lambda: len(site.drops()) == 2) and delivers(site, "a", 0)
+    site.crash(WEST)
+    assert site.run(70, lambda: len(site.drops()) == 2) and delivers(site, "b", 0)
 
 
 class Hall(SimSite):

@@ -96,11 +96,10 @@ class Tour:
             self._reorder(state)
         if (first := self._courses[0]) is self._followed:
             return False
-        has_unloaded = self._followed not in self._courses
-        if self._followed and not has_unloaded:
+        if self._followed and self._followed in self._courses:
             self._followed.on_put_off(session)
         self._followed, self._turn_began_at = first, inf
-        first.on_taken_up(state, now, asks_here=has_unloaded and first in self._put_off)
+        first.on_taken_up(state, now, asks_here=state.dropped is not None and first in self._put_off)
         return True
 
     def _reorder(self, state: VehicleState) -> None:
