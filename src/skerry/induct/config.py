@@ -38,7 +38,7 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
     blocked_head_s: float = 15.0
     """The head of a first-in, first-out belt is diverted once it has had nowhere to go for this long."""
-    dwell_s: Annotated[float, Meta(ge=0, le=LONGEST_DWELL_S)] = 10.0
+    dwell_s: Annotated[float, Meta(ge=0, le=LONGEST_DWELL_S / 2)] = 10.0
     """A robot that has a parcel and room for another waits this long for it."""
     slow_m_s: float = 0.5
     """The speed assumed for a carrier when no robot's speed is known."""

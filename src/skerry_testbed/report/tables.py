@@ -145,6 +145,7 @@ def _flow(record: Record) -> Table:
         ("Deliveries an hour", number(flow.deliveries_an_hour)),
         ("Driven empty; loaded", f"{flow.driven_empty_m:,.0f} m; {flow.driven_loaded_m:,.0f} m"),
         ("Mean loaded trip", number(flow.mean_loaded_trip_s, "s")),
+        ("Parcels a trip", number(flow.mean_parcels_a_trip)),
     ]
     if flow.overlaps is not None:
         rows.append(("Overlaps; long stands", f"{flow.overlaps:,}; {flow.long_stands:,}"))

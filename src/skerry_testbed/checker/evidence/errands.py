@@ -2,12 +2,14 @@
 
 The world can tell that of a robot that carries a parcel, and of one whose vehicle has a route. A robot's own
 word counts only against it: one that names itself a task's claimant has to fetch that parcel.
+A robot with several parcels may go to a chute of any, so it is excused only if it can use none of them.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -39,14 +41,12 @@ class Errands:
         self.carrying: defaultdict[NodeId, list[Errand]] = defaultdict(list)
         self.handling: defaultdict[NodeId, list[Span]] = defaultdict(list)
         for event in evidence.history.events:
-            if not isinstance(event, Handover | Drop):
-                continue
-            own, parcel = self.carrying[event.robot], evidence.parcels[event.task]
-            self.handling[event.robot].append((event.t - evidence.start.handling_s, event.t))
-            if own and own[-1].end == math.inf:
-                own[-1] = own[-1]._replace(end=event.t)
-            if isinstance(event, Handover):
-                own.append(Errand(event.t, math.inf, parcel.destinations or [*filter(None, [parcel.label])]))
+            if isinstance(event, Handover | Drop):
+                self.handling[event.robot].append((event.t - evidence.start.handling_s, event.t))
+        for robot, stretches in evidence.loads.carried.items():
+            for start, end, parcels in stretches:
+                chutes = (one.destinations or filter(None, [one.label]) for one in parcels)
+                self.carrying[robot].append(Errand(start, end, list(dict.fromkeys(chain(*chutes)))))
 
     def somewhere_to_go(self, robot: NodeId) -> list[Span]:
         routes = [(route.start, route.end) for route in self._floor_use.routes(robot)]

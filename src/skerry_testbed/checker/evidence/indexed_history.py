@@ -11,6 +11,7 @@ from skerry.model.node_names import NodeId, id_of, name_of
 from skerry_testbed.checker.evidence.belt_order import BeltOrder
 from skerry_testbed.checker.evidence.chutes import Chutes
 from skerry_testbed.checker.evidence.islands import Islands, NodeIndex
+from skerry_testbed.checker.evidence.loads import Loads
 from skerry_testbed.checker.evidence.outages import Outages
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
 from skerry_testbed.checker.evidence.stands import Stands
@@ -73,6 +74,10 @@ class Evidence:
     @cached_property
     def belt_order(self) -> BeltOrder:
         return BeltOrder(self.history, self.parcels)
+
+    @cached_property
+    def loads(self) -> Loads:
+        return Loads(self.history, self.parcels)
 
     @cached_property
     def stands(self) -> Stands:

@@ -139,6 +139,7 @@ class Flow(Struct, frozen=True):
     long_stands: int | None = None
     contacts: int | None = None  # these two are of the whole run, and only of vehicles with scanners
     protective_stops: int | None = None
+    mean_parcels_a_trip: float | None = None  # of the trips that began between warm-up and duration
 
 
 class Figures(Struct, frozen=True):
@@ -227,6 +228,7 @@ def _flow(evidence: Evidence) -> Flow:
         long_stands=len(traffic.long_stands) if traffic else None,
         contacts=None if contacts is None else len(contacts),
         protective_stops=None if contacts is None else stops,
+        mean_parcels_a_trip=known_mean(len(trip) for trip in evidence.loads.trips if start <= trip[0].t < end),
     )
 
 

@@ -4,7 +4,7 @@ A history can't show how a parcel would have fared without that chute. So these 
 show, each counted only while no fault could explain it:
 
     tied up      a robot was loaded with a parcel whose chutes had all been closed for some seconds
-    kept         a carrier stayed near a closed chute for a minute, while another of its chutes was open
+    kept         a carrier stayed near a closed chute for a minute, while a parcel aboard had an open one
     passed over  a parcel with an open chute stayed on its belt, while a robot that could take it stood idle
                  in the berth, or took parcels that had come much later
 """
@@ -79,13 +79,15 @@ class ChuteDelays:
         robot, ejects = handover.robot, parcel.destinations
         unloadings = (one.t for one in (*parcel.agreed, *parcel.drops) if one.t > handover.t)
         end = min([self._evidence.end, *unloadings])
-        if len(ejects) < 2 or end - start < _KEPT_S:
+        if end - start < _KEPT_S:
             return
-        for closed in ejects:
-            for since, until in _lasting(common([(start, end)], self._chutes.closed(closed)), _KEPT_S):
-                stays = _lasting(self._near(robot, closed, floor, (since, until), ejects), _KEPT_S)
-                for stay in stays:
-                    for t, other in self._needless(submit, robot, ejects, floor, stay):
+        aboard = [(parcel, (start, end)), *self._evidence.loads.companions(parcel)]
+        stops = list(dict.fromkeys(eject for one, _ in aboard for eject in one.destinations))
+        for closed in stops if len(stops) > 1 else ():
+            wanted = [span for one, span in aboard if closed in one.destinations]
+            for shut in _lasting(common([(start, end)], wanted, self._chutes.closed(closed)), _KEPT_S):
+                for stay in _lasting(self._near(robot, closed, floor, shut, stops), _KEPT_S):
+                    for t, other in self._needless(submit, robot, ejects, stops, floor, stay):
                         story = (
                             f"{name_of(robot)} waited at {name_of(closed)}, though {name_of(other)} was open"
                         )
@@ -93,18 +95,21 @@ class ChuteDelays:
                         return
 
     def _needless(
-        self, submit: Submit, robot: NodeId, ejects: Sequence[NodeId], floor: Floor, stay: Span
+        self, submit: Submit, robot: NodeId, ejects: Sequence[NodeId], stops: Sequence[NodeId], floor: Floor, stay: Span
     ) -> Iterator[tuple[float, NodeId]]:
-        """Each minute of the stay in which another chute was open, and the robot was in no line for one."""
+        """Each minute of the stay in which one of the parcel's `ejects` was open, and the robot was in no line.
+
+        `stops` has the chutes of all the parcels aboard.
+        """
         evidence = self._evidence
-        faults = [*self._faults(submit.induct, ejects), *_noticed(evidence.outages.away(robot, ejects))]
+        faults = [*self._faults(submit.induct, stops), *_noticed(evidence.outages.away(robot, stops))]
         if traffic := traffic_of(evidence):
             faults += traffic.held_up_by_faults(robot, *stay)
         for other in ejects:
             for since, until in _lasting(gaps([*faults, *self._chutes.unusable(other)], *stay), _KEPT_S):
                 at_work = {drop.at for drop in evidence.history.of(Drop) if since + NOTICE_S < drop.t < until}
                 waited = since + _KEPT_S / 2, since + _KEPT_S
-                if not any(self._near(robot, one, floor, waited) for one in ejects if one in at_work):
+                if not any(self._near(robot, one, floor, waited) for one in stops if one in at_work):
                     yield since, other
 
     def _passed_over(self, parcel: Parcel, submit: Submit, since: float) -> Iterator[Breach]:

@@ -33,7 +33,7 @@ def check(evidence: Evidence) -> Finding:
     }
     finding, delays = Finding(8, "Right chute", judged), ChuteDelays(evidence)
     for parcel in parcels:
-        for rule in (_chute, _unloadings, _requirements, _order, _reason):
+        for rule in (_chute, _position, _unloadings, _requirements, _order, _reason):
             for clause, t, story in rule(evidence, parcel):
                 finding.add(clause, t, parcel.task, story)
         for clause, t, story in delays.of(parcel):
@@ -57,6 +57,19 @@ def _chute(evidence: Evidence, parcel: Parcel) -> Iterator[Breach]:
                 f"went down {drops[0].place}, but its outcome names {name_of(read.eject)}",
             )
             return
+
+
+def _position(evidence: Evidence, parcel: Parcel) -> Iterator[Breach]:
+    """A drop from the wrong position may go down one of its parcel's own chutes, but it has no permit."""
+
+    def was_ordered(whose: Parcel, drop: Drop) -> bool:
+        return any((one.robot, one.at) == (drop.robot, drop.at) and one.t <= drop.t for one in whose.agreed)
+
+    for drop in (one for one in parcel.drops if one.at is not None and not was_ordered(parcel, one)):
+        for other, (_, until) in evidence.loads.companions(parcel):
+            if until >= drop.t and was_ordered(other, drop):
+                story = f"dropped at {drop.place} from position {drop.position}, in place of {other.task}"
+                yield "wrong position", drop.t, story
 
 
 def _unloadings(evidence: Evidence, parcel: Parcel) -> Iterator[Breach]:

@@ -25,6 +25,7 @@ A ledger that can't commit is no excuse by itself: its parcels have to wait.
 import math
 from collections.abc import Iterator, Sequence
 from functools import partial
+from itertools import permutations
 
 from skerry.floors.floor import Floor
 from skerry.floors.travel_times import TravelTimes
@@ -478,17 +479,22 @@ class UndeliverableCauses:
         return TravelTimes(floor, Equipment(accel_m_s2=start.accel_m_s2, turn_s=start.turn_s))
 
     def _longest_trip_s(self) -> float:
-        """For the slowest robot, with its loading. Infinite, if the history doesn't say."""
+        """For the slowest robot, with its loading. Infinite, if the history doesn't say.
+
+        Each stop of a tour renews the station's patience, so the longest leg of the tour counts.
+        """
         evidence, floor = self._evidence, self._evidence.floor
         if not floor or not evidence.speeds_m_s:
             return math.inf
-        start, eject, travel = evidence.start, floor.cell_of(self._submit.eject), self._travel(floor)
+        start, travel = evidence.start, self._travel(floor)
+        others = (one for other, _ in evidence.loads.companions(self._parcel) for one in other.destinations)
+        stops = {floor.cell_of(one) for one in (self._submit.eject, *filter(floor.has, others))}
         # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
         # back.
-        drive_s = max(
-            travel.from_induct_s(self._submit.induct, eject, speed) for speed in evidence.speeds_m_s
-        )
-        return drive_s + start.turn_s + start.handling_s
+        speeds = evidence.speeds_m_s
+        legs_s = [travel.from_induct_s(self._submit.induct, stop, speed) for stop in stops for speed in speeds]
+        legs_s += (travel.between_s(*leg, min(speeds)) for leg in permutations(stops, 2))
+        return max(legs_s) + start.turn_s + start.handling_s
 
     def _beyond_the_bound(self) -> bool:
         """Retired stations have taken their disks with them: the owner, and the rest of a commit quorum."""
