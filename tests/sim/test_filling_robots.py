@@ -1,0 +1,152 @@
+"""The stations' side of robots that carry several parcels: filling them, planning their tours, and waiting."""
+
+import pytest
+
+from skerry.model.node_names import Kind
+from skerry.model.tasks import State, StatusCode, TaskRequest
+from skerry_testbed.history import events
+from skerry_testbed.sim.fleet import ConfigOverrides
+from skerry_testbed.world.scenario import FaultSpec
+from tests.sim.sim_site import HOME, SimSite
+from tests.world.floors import fleet_setup_of
+
+FAR_WEST, WEST, EAST, FAR_EAST = range(Kind.EJECT, Kind.EJECT + 4)
+MIRROR = HOME + 1
+AISLE = "S" + "." * 69 + "S" + "." * 19 + "EEE" + "." * 7 + "S" + "." * 79 + "S"
+
+
+class Site(SimSite):
+    """Its robots wait at `HOME`, and drive a cell a second."""
+
+    def __init__(self, positions=2, robots=1, toml="", **settings):
+        fleet = f"fleet = {{robots = {robots}, load_positions = {positions}, speed_m_s = [1, 1]}}"
+        fleet_setup = fleet_setup_of([AISLE], f"{fleet}\n{toml}")
+        fleet_setup.start_cells = [AISLE.index("E")] * robots
+        super().__init__(fleet_setup, ConfigOverrides(induct=settings))
+        self.was_overdue = set()
+        self.run(3)
+
+    def submit(self, barcode, *ejects, slack_s=None, **more):
+        cutoff = slack_s and self.simulation.hosts[HOME].node._context.wall() + slack_s
+        request = TaskRequest(barcode, ejects[0], cutoff, ejects=ejects, **more)
+        assert self.ask(HOME, "submit", request).code is StatusCode.SAVED
+
+    def load(self, **chutes):
+        for barcode, ejects in chutes.items():
+            self.submit(barcode, *ejects)
+        assert self.run(60, lambda: len(self.of(events.Handover)) == len(chutes))
+        self.run(1)
+
+    def status(self, barcode, at=HOME):
+        return self.ask(at, "read", HOME, barcode).status
+
+    def of(self, kind):
+        return self.simulation.writer.history().of(kind)
+
+    def drops(self):
+        return [(drop.task.partition("#")[0], drop.at) for drop in self.of(events.Drop)]
+
+    def set_off_at(self):
+        assert self.run(90, lambda: self.of(events.Drop))
+        drop = self.of(events.Drop)[0]
+        return drop.t - 3 - abs(AISLE.index("E") - self.simulation.fleet_setup.floor.cell_of(drop.at))
+
+    def overdue(self):
+        return [note.fields["task"] for note in self.of(events.Note) if note.what == "overdue"]
+
+
+def dwell_s(site):
+    return site.set_off_at() - site.of(events.Handover)[-1].t
+
+
+@pytest.mark.parametrize(("settings", "waits_s"), [({}, 10), ({"dwell_s": 0.0}, 0), ({"dwell_s": 25.0}, 25)])
+def test_a_robot_with_room_waits_for_the_dwell(settings, waits_s):
+    site = Site(**settings)
+    site.load(a=[EAST])
+    assert waits_s <= dwell_s(site) + 0.1 < waits_s + 1.5
+
+
+@pytest.mark.parametrize("hurry", [{"priority": 1}, {"slack_s": 200}])
+def test_it_does_not_wait_with_a_parcel_that_has_a_priority_or_is_urgent(hurry):
+    site = Site()
+    site.submit("a", EAST, **hurry)
+    assert dwell_s(site) < 0.5
+
+
+@pytest.mark.parametrize(("slack_s", "aboard"), [(200, 2), (60, 1)])
+def test_a_parcel_that_is_nearly_out_of_time_gets_no_companion(slack_s, aboard):
+    site = Site()
+    site.submit("a", EAST, slack_s=slack_s)
+    site.submit("b", WEST)
+    site.set_off_at()
+    assert len(site.of(events.Handover)) == aboard and site.drops() == [("a", EAST)]
+
+
+def test_the_fullest_robot_gets_the_next_parcel_and_leaves_once_it_is_full():
+    site = Site(positions=3, robots=2, toml="stations.berths = 2")
+    for barcode in "abc":
+        site.submit(barcode, EAST)
+        site.run(6)
+    assert dwell_s(site) < 0.5 and len({handover.robot for handover in site.of(events.Handover)}) == 1
+    site.run(10)
+    assert [drop.t for drop in site.of(events.Drop)] == pytest.approx(
+        [site.of(events.Drop)[0].t + 3 * n for n in range(3)], abs=0.3
+    )
+
+
+def test_the_chutes_and_their_order_are_planned_together():
+    site = Site()
+    site.load(a=[FAR_WEST], b=[EAST, WEST])
+    assert [(stop.barcode, stop.eject) for stop in site.status("a").tour] == [("b", WEST), ("a", FAR_WEST)]
+    assert site.status("b").task_request.eject == WEST
+    assert site.run(200, lambda: len(site.drops()) == 2) and site.drops() == [("b", WEST), ("a", FAR_WEST)]
+    site.run(2)
+    assert site.status("a").trip == site.status("b").trip is not None and not site.status("a").tour
+
+
+@pytest.mark.parametrize("at", [HOME, MIRROR])
+def test_the_expected_time_follows_the_tour(at):
+    site = Site()
+    site.load(a=[FAR_WEST], b=[EAST])
+    expected = [site.status("a", at).expected_at]
+    assert site.run(60, lambda: site.drops() == [("b", EAST)])
+    site.run(20)
+    status = site.status("a", at)
+    assert [stop.state for stop in status.tour] == [State.DELIVERED, State.PICKED_UP]
+    assert site.run(200, lambda: site.has_ended("a"))
+    assert [*expected, status.expected_at] == pytest.approx([site.status("a").ended_at] * 2, abs=2.5)
+
+
+@pytest.mark.parametrize("disk", [None, "kept", "empty"])
+def test_the_last_parcel_of_a_long_tour_is_never_overdue(disk):
+    site = Site()
+    site.load(a=[FAR_WEST], b=[FAR_EAST])
+    if disk:
+        site.simulation.inject(FaultSpec(kind="crash", for_s=2, disk=disk), [HOME])
+    assert site.run(400, lambda: len(site.drops()) == 2)
+    assert sorted(site.drops()) == [("a", FAR_WEST), ("b", FAR_EAST)] and not site.overdue()
+
+
+@pytest.mark.parametrize("kind", ["full", "crash"])
+def test_a_parcel_is_not_overdue_because_its_companions_chute_is_blocked(kind):
+    site = Site()
+    site.load(a=[FAR_WEST], b=[EAST])
+    site.simulation.inject(FaultSpec(kind=kind, for_s=240), [EAST])
+    assert site.run(500, lambda: len(site.drops()) == 2)
+    assert site.drops() == [("a", FAR_WEST), ("b", EAST)]
+    assert not any(task.startswith("a") for task in site.overdue())
+
+
+def test_all_the_parcels_of_a_dead_carrier_are_given_up():
+    site = Site(positions=3)
+    site.load(a=[WEST], b=[EAST], c=[EAST])
+    site.crash(0)
+    site.run(500)
+    assert [site.status(barcode).reason for barcode in "abc"] == ["carrier_lost"] * 3
+
+
+def test_a_station_that_restarts_in_a_dwell_sends_the_robot_off():
+    site = Site(dwell_s=30.0)
+    site.load(a=[EAST])
+    site.crash(HOME, for_s=0.5)
+    assert dwell_s(site) < 6
