@@ -48,7 +48,8 @@ def test_each_unloading_takes_its_own_time():
     assert AISLE.times_s(BELT, [EAST, EAST, WEST]) == [13.0, 16.0, 49.0]
 
 
-def test_no_order_and_no_choice_of_chutes_makes_a_shorter_cycle():
+def test_no_order_and_no_choice_of_chutes_makes_a_shorter_cycle(monkeypatch):
+    monkeypatch.setattr("skerry.floors.tours._DELAY_WEIGHT", 0.0)
     rng = Random(1)
     belt, *cells = rng.sample(range(900), 13)
     floor = Floor(np.ones((30, 30), bool), inducts=[belt], ejects=cells)
@@ -62,4 +63,4 @@ def test_no_order_and_no_choice_of_chutes_makes_a_shorter_cycle():
         every = (one for order in permutations(drops) for one in product(*(drop.chutes for drop in order)))
         best = tours.best(belt, drops)
         assert sorted(stop.task for stop in best) == list("abcd")
-        assert cycle_s([stop.chute for stop in best]) == pytest.approx(min(map(cycle_s, every)), abs=1.0)
+        assert cycle_s([stop.chute for stop in best]) == pytest.approx(min(map(cycle_s, every)))

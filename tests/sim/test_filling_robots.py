@@ -141,7 +141,7 @@ def test_all_the_parcels_of_a_dead_carrier_are_given_up():
     site = Site(positions=3)
     site.load(a=[WEST], b=[EAST], c=[EAST])
     site.crash(0)
-    site.run(500)
+    site.run(700)
     assert [site.status(barcode).reason for barcode in "abc"] == ["carrier_lost"] * 3
 
 

@@ -14,7 +14,7 @@ from skerry.floors.floor import Cell, Floor
 from skerry.floors.travel_times import TravelTimes
 from skerry.model.node_names import NodeId
 
-_DELAY_WEIGHT = 0.01  # of each second until a delivery, which decides between a tour and its reverse
+_DELAY_WEIGHT = 0.1  # of each second until a delivery, which mostly decides between a tour and its reverse
 _HURRY_WEIGHT = 10.0  # the same, once the parcel is short of time
 _MISSED_S = 1e5  # the cost of a missed cutoff
 

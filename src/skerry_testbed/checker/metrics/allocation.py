@@ -44,7 +44,9 @@ def parcel_metrics(evidence: Evidence) -> list[ParcelMetrics]:
     """Of every task that was submitted, those of the warm-up too."""
     submitted = [(parcel, parcel.submit) for parcel in evidence.parcels.values() if parcel.submit]
     start, submits = evidence.start, [submit for _, submit in submitted]
-    bounds = dock_bounds(submits, start.handling_s, start.queue, start.berths, start.swap_s)
+    fleet = evidence.setup.scenario.get("fleet", {}) if evidence.setup else {}
+    swap_s = start.swap_s / fleet.get("load_positions", 1)  # the parcels of one robot share a swap
+    bounds = dock_bounds(submits, start.handling_s, start.queue, start.berths, swap_s)
     every = parallel_map(
         lambda pair: _metrics(evidence, *pair, bounds[pair[0].task]), submitted, evidence.workers
     )
