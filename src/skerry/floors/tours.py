@@ -8,6 +8,7 @@ and to the chute that it reaches soonest. No promise depends on the choice.
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.floors.floor import Cell, Floor
@@ -53,10 +54,18 @@ class Tours(NamedTuple):
     def best(
         self, origin: Cell, drops: Sequence[Drop], line_s: Callable[[NodeId], float] = lambda _: 0.0
     ) -> tuple[Stop, ...]:
-        """`line_s` is what a visit to a chute costs in its line. Of equal tours, the given order wins.
+        """`line_s` is what a visit to a chute costs in its line. Of equal tours, the given order wins."""
+        return self._cheapest(origin, drops, line_s).stops
 
-        Of the parts that have served the same parcels and end at the same chute, only the cheapest goes on.
-        """
+    def saving_s(
+        self, origin: Cell, aboard: Sequence[Drop], another: Drop, line_s: Callable[[NodeId], float]
+    ) -> float:
+        """What it saves to take another parcel along, and not on a trip of its own."""
+        apart_s = sum(self._cheapest(origin, drops, line_s).cost_s for drops in (aboard, [another]))
+        return apart_s - self._cheapest(origin, [*aboard, another], line_s).cost_s
+
+    def _cheapest(self, origin: Cell, drops: Sequence[Drop], line_s: Callable[[NodeId], float]) -> _Part:
+        """Of the parts that have served the same parcels and end at one chute, only the cheapest goes on."""
         drive_s, line_s = cache(self.drive_s), cache(line_s)
         parts = {(0, origin): _Part(0.0, 0.0, origin, ())}
         for _ in drops:
@@ -73,7 +82,8 @@ class Tours(NamedTuple):
                         if key not in longer or cost_s < longer[key].cost_s:
                             longer[key] = _Part(cost_s, time_s, cell, (*part.stops, Stop(drop.task, chute)))
             parts = longer
-        return min(parts.values(), key=lambda part: part.cost_s + self._onward_s(part.cell)).stops
+        whole = (part._replace(cost_s=part.cost_s + self._onward_s(part.cell)) for part in parts.values())
+        return min(whole, key=attrgetter("cost_s"))
 
     def times_s(self, origin: Cell, chutes: Iterable[NodeId]) -> list[float]:
         """Until the end of each unloading, if the chutes are visited in this order and have no lines."""

@@ -11,7 +11,7 @@ from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
-from skerry.floors.tours import Stop, Tours
+from skerry.floors.tours import Drop, Stop, Tours
 from skerry.induct.chutes.choice import choose_chute, chute_in_a_hurry, line_cost_s, tour_from
 from skerry.induct.config import InductConfig
 from skerry.induct.pending_requests import PENDING_MAX, PendingRequests, Steps
@@ -117,11 +117,7 @@ class ChuteStates:
 
     def plan_tour(self, rows: Sequence[Row], speed_m_s: float) -> tuple[Stop, ...]:
         """For parcels that are on one robot at this belt. It leaves out any that has no chute left."""
-        context, choices = self._context, []
-        for row in rows:
-            best, candidates = self._best_prospect(row, context.me)
-            is_fixed = best >= _Prospect.BLOCKED or row.route.is_late
-            choices.append((row, [row.told_chute] if is_fixed else candidates))
+        context, choices = self._context, [(row, self._open_to(row)) for row in rows]
         tours = Tours(context.floor, context.travel, speed_m_s, context.handling_s)
         start = context.wall() + context.handling_s
         tour = tour_from(tours, context.me, choices, start, self._config.urgent_s, self._line_cost_s)
@@ -129,6 +125,22 @@ class ChuteStates:
             if not any(row.task == task and row.told_chute == chute for row in rows):
                 self._wire.send(chute, ChuteChosen())
         return tour
+
+    def best_companion(self, aboard: Sequence[Row], waiting: Sequence[Row], speed_m_s: float) -> Row:
+        """The waiting parcel that saves the most by going along with those aboard. The first wins a tie."""
+        context, floor = self._context, self._context.floor
+        tours, belt = Tours(floor, context.travel, speed_m_s, context.handling_s), floor.cell_of(context.me)
+        drops = [Drop(row.task, [row.told_chute]) for row in aboard if floor.has(row.told_chute)]
+
+        def saving_s(row: Row) -> float:
+            return tours.saving_s(belt, drops, Drop(row.task, self._open_to(row)), self._line_cost_s)
+
+        return max(waiting, key=saving_s)
+
+    def _open_to(self, row: Row) -> list[NodeId]:
+        """The chutes among which a tour from this belt may choose."""
+        best, candidates = self._best_prospect(row, self._context.me)
+        return [row.told_chute] if best >= _Prospect.BLOCKED or row.route.is_late else candidates
 
     def _line_cost_s(self, chute: NodeId) -> float:
         return line_cost_s(self._context, self.load_of(chute))

@@ -8,6 +8,7 @@ A robot gets another parcel only while the station can account for all that it s
 the station can't, so it sends the robot off with the tour that it was last given.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -24,6 +25,8 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Belt, NodeContext
 
 _SETTLE_S = 4.0  # for a loading to be ordered or confirmed, and for an outdated `Ready` to have arrived
+_OVERTAKES_S = 40.0  # to suit a tour, a parcel may go before those that came up to this much earlier
+_CHOICES_MAX = 16
 
 
 @dataclass(slots=True)
@@ -91,6 +94,15 @@ class Filling:
             return not (trip and now < trip.picked_at + _SETTLE_S and self._given_to(robot))
         rows = self._given_to(robot)
         return len(rows) == aboard and all(row.picked for row in rows) and self._may_add_to(robot, rows)
+
+    def best_for(self, robot: NodeId, waiting: Mapping[str, float]) -> str | None:
+        """The parcel that suits a part-loaded robot's tour best. `waiting` has those that it may take, in
+        order, with their ranks. An empty robot takes the first, so none is passed over for long."""
+        if not (self._berths.robots[robot].aboard and len(waiting) > 1):
+            return None
+        by_s = next(iter(waiting.values())) + _OVERTAKES_S
+        rows = [self._ledger.rows[task] for task, rank_s in waiting.items() if rank_s <= by_s][:_CHOICES_MAX]
+        return self._chutes.best_companion(self._given_to(robot), rows, self._berths.robots[robot].speed_m_s).task
 
     def sends_off(self, robot: NodeId, now: float, *, has_a_parcel: bool) -> bool:
         """For a robot in a berth that has a parcel aboard. `has_a_parcel`: another could be loaded now."""

@@ -78,8 +78,8 @@ class HandoverControl:
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
-        self._pairing = Pairing(context, auctioneer, self._queue, self._head, loadings.in_doubt)
         self._filling = Filling(context, belt, ledger, berths, loadings, chutes, config)
+        self._pairing = Pairing(context, auctioneer, self._queue, self._head, self._filling, loadings.in_doubt)
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion

@@ -11,6 +11,7 @@ from math import inf
 
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.induct.loading.filling import Filling
 from skerry.induct.loading.loading import Loading
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -27,12 +28,14 @@ class Pairing:
         auctioneer: Auctioneer,
         queue: BeltQueue,
         head: BeltHead,
+        filling: Filling,
         in_doubt: Mapping[str, Loading],
     ) -> None:
         self._context = context
         self._auctioneer = auctioneer
         self._queue = queue
         self._head = head
+        self._filling = filling
         self._in_doubt = in_doubt
         self.rests_until = -inf
         """The auctioneer has been overruled, and is not asked again before this."""
@@ -61,7 +64,9 @@ class Pairing:
         return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
 
     def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:
-        first = {robot: self._queue.next_for(robot, now, halted=halted) for robot in robots}
+        first = {
+            robot: self._queue.next_for(robot, now, halted=halted) or self._best_for(robot) for robot in robots
+        }
         able = {
             task: [one for one in robots if first[one] in (None, task) and self.allows(task, one)]
             for task in self._queue.on_offer()
@@ -76,6 +81,11 @@ class Pairing:
         if self._queue.is_on_offer(pair[0]):
             self._queue.offer(pair[0], now)
         return None
+
+    def _best_for(self, robot: NodeId) -> str | None:
+        offers = ((task, self._queue.parcels[task].offer) for task in self._queue.on_offer())
+        ranks = {task: offer.rank_s for task, offer in offers if offer and self.allows(task, robot)}
+        return self._filling.best_for(robot, ranks)
 
     def _can_leave(self, task: str) -> bool:
         return self._queue.is_on_offer(task) and (
