@@ -18,12 +18,11 @@ AISLE = "S" + "." * 69 + "S" + "." * 19 + "EEE" + "." * 7 + "S" + "." * 79 + "S"
 class Site(SimSite):
     """Its robots wait at `HOME`, and drive a cell a second."""
 
-    def __init__(self, positions=2, robots=1, toml="", **settings):
-        fleet = f"fleet = {{robots = {robots}, load_positions = {positions}, speed_m_s = [1, 1]}}"
+    def __init__(self, positions=2, robots=1, toml="", fleet="", **settings):
+        fleet = f"fleet = {{{fleet} robots = {robots}, load_positions = {positions}, speed_m_s = [1, 1]}}"
         fleet_setup = fleet_setup_of([AISLE], f"{fleet}\n{toml}")
         fleet_setup.start_cells = [AISLE.index("E")] * robots
         super().__init__(fleet_setup, ConfigOverrides(induct=settings))
-        self.was_overdue = set()
         self.run(3)
 
     def submit(self, barcode, *ejects, slack_s=None, **more):
@@ -92,6 +91,25 @@ def test_the_fullest_robot_gets_the_next_parcel_and_leaves_once_it_is_full():
     assert [drop.t for drop in site.of(events.Drop)] == pytest.approx(
         [site.of(events.Drop)[0].t + 3 * n for n in range(3)], abs=0.3
     )
+
+
+@pytest.mark.parametrize(("toml", "second"), [("", "c"), ('stations.belt = "fifo"', "b")])
+def test_a_part_loaded_robot_gets_the_waiting_parcel_that_suits_its_tour(toml, second):
+    site = Site(toml=toml)
+    for barcode, chute in {"a": FAR_WEST, "b": FAR_EAST, "c": WEST}.items():
+        site.submit(barcode, chute)
+    site.run(10)
+    assert [handover.task.partition("#")[0] for handover in site.of(events.Handover)] == ["a", second]
+
+
+def test_a_robot_leaves_at_once_for_a_parcel_that_only_another_can_take():
+    site = Site(robots=2, fleet="oversize_share = 0.5,", toml="stations.swap_s = 1")
+    (capable,) = site.simulation.fleet_setup.capabilities
+    site.crash(capable, for_s=20)
+    site.run(14)
+    site.load(a=[EAST])
+    site.submit("big", EAST, requires=("oversize",))
+    assert dwell_s(site) < 4
 
 
 def test_the_chutes_and_their_order_are_planned_together():

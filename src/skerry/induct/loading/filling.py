@@ -1,8 +1,9 @@
 """Fills the robots that have several load positions, and sends them off.
 
 The parcels that a robot is given in one stay in a berth make one *trip*. A robot that has room waits for
-another parcel, which is its *dwell*. With each parcel after the first, the station plans the robot's tour
-anew (`floors/tours.py`), and writes each parcel's chute into its row.
+another parcel, which is its *dwell*. If several wait, it gets the one that suits it best. With each parcel
+after the first, the station plans the robot's tour anew (`floors/tours.py`), and writes each parcel's chute
+into its row.
 
 A robot gets another parcel only while the station can account for all that it says it has. After a restart
 the station can't, so it sends the robot off with the tour that it was last given.
@@ -18,6 +19,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
+from skerry.induct.loading.parcel import Parcel
 from skerry.induct.slack import slack_s
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import TRIP_MAX, Row
@@ -95,14 +97,19 @@ class Filling:
         rows = self._given_to(robot)
         return len(rows) == aboard and all(row.picked for row in rows) and self._may_add_to(robot, rows)
 
-    def best_for(self, robot: NodeId, waiting: Mapping[str, float]) -> str | None:
-        """The parcel that suits a part-loaded robot's tour best. `waiting` has those that it may take, in
-        order, with their ranks. An empty robot takes the first, so none is passed over for long."""
-        if not (self._berths.robots[robot].aboard and len(waiting) > 1):
+    def best_for(self, robot: NodeId, waiting: Mapping[str, Parcel]) -> str | None:
+        """The parcel that suits a part-loaded robot's tour best, of those that it may take, which are in order.
+
+        An empty robot takes the first, so none is passed over for long. There is no choice while some parcel
+        has requirements, since few other robots can take that, or has been missed by its belt.
+        """
+        if len(waiting) < 2 or any(parcel.requires or parcel.absences for parcel in waiting.values()):
             return None
-        by_s = next(iter(waiting.values())) + _OVERTAKES_S
-        rows = [self._ledger.rows[task] for task, rank_s in waiting.items() if rank_s <= by_s][:_CHOICES_MAX]
-        return self._chutes.best_companion(self._given_to(robot), rows, self._berths.robots[robot].speed_m_s).task
+        ranks = {task: parcel.offer.rank_s for task, parcel in waiting.items() if parcel.offer}
+        latest_s = min(ranks.values()) + _OVERTAKES_S
+        rows = [self._ledger.rows[task] for task in ranks if ranks[task] <= latest_s][:_CHOICES_MAX]
+        speed_m_s = self._berths.robots[robot].speed_m_s
+        return self._chutes.best_companion(self._given_to(robot), rows, speed_m_s).task
 
     def sends_off(self, robot: NodeId, now: float, *, has_a_parcel: bool) -> bool:
         """For a robot in a berth that has a parcel aboard. `has_a_parcel`: another could be loaded now."""

@@ -79,7 +79,9 @@ class HandoverControl:
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
         self._filling = Filling(context, belt, ledger, berths, loadings, chutes, config)
-        self._pairing = Pairing(context, auctioneer, self._queue, self._head, self._filling, loadings.in_doubt)
+        self._pairing = Pairing(
+            context, auctioneer, self._queue, self._head, berths, self._filling, loadings.in_doubt
+        )
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
@@ -331,22 +333,17 @@ class HandoverControl:
             return inf
         if now < (not_before := max(berths.next_free_at, self._pairing.rests_until)):
             return not_before
-        if not (candidates := berths.candidates(now, partial(self._may_load, now))):
+        if not (candidates := berths.candidates(now, partial(self._pairing.may_load, now))):
             return inf
-        most = max(berths.robots[robot].aboard for robot in candidates)
-        fullest = [robot for robot in candidates if berths.robots[robot].aboard == most]
-        if (pair := self._pairing.choose(fullest, now, halted=halted)) is None:
+        if (pair := self._pairing.choose(candidates, now, halted=halted)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
         return self._order(berths.make_award(*pair, now), now)
 
-    def _may_load(self, now: float, robot: NodeId) -> bool:
-        return self._pairing.may_load(robot) and self._filling.may_load(robot, now)
-
     def _still_stands(self, award: Award, now: float) -> bool:
         is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._may_load, now))
+        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._pairing.may_load, now))
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
         return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 

@@ -11,6 +11,7 @@ from math import inf
 
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.filling import Filling
 from skerry.induct.loading.loading import Loading
 from skerry.model.node_names import NodeId
@@ -28,6 +29,7 @@ class Pairing:
         auctioneer: Auctioneer,
         queue: BeltQueue,
         head: BeltHead,
+        berths: Berths,
         filling: Filling,
         in_doubt: Mapping[str, Loading],
     ) -> None:
@@ -35,6 +37,7 @@ class Pairing:
         self._auctioneer = auctioneer
         self._queue = queue
         self._head = head
+        self._berths = berths
         self._filling = filling
         self._in_doubt = in_doubt
         self.rests_until = -inf
@@ -48,11 +51,11 @@ class Pairing:
     def has_a_parcel_for(self, robot: NodeId) -> bool:
         return any(self.allows(task, robot) for task in self._queue.parcels)
 
-    def may_load(self, robot: NodeId) -> bool:
+    def may_load(self, now: float, robot: NodeId) -> bool:
         """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
         its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
         is_ordered = any(one.lasted_s < _ORDER_ARRIVES_S for one in its_loadings)
-        return not is_ordered and self.has_a_parcel_for(robot)
+        return not is_ordered and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
         """A parcel could leave, but this robot can take none, so one that can may be waiting behind it.
@@ -64,8 +67,11 @@ class Pairing:
         return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
 
     def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:
+        most = max(self._berths.robots[robot].aboard for robot in robots)
+        robots = [robot for robot in robots if self._berths.robots[robot].aboard == most]
         first = {
-            robot: self._queue.next_for(robot, now, halted=halted) or self._best_for(robot) for robot in robots
+            robot: self._queue.next_for(robot, now, halted=halted) or self._best_for(robot)
+            for robot in robots
         }
         able = {
             task: [one for one in robots if first[one] in (None, task) and self.allows(task, one)]
@@ -83,9 +89,10 @@ class Pairing:
         return None
 
     def _best_for(self, robot: NodeId) -> str | None:
-        offers = ((task, self._queue.parcels[task].offer) for task in self._queue.on_offer())
-        ranks = {task: offer.rank_s for task, offer in offers if offer and self.allows(task, robot)}
-        return self._filling.best_for(robot, ranks)
+        if not self._berths.robots[robot].aboard:
+            return None
+        its_own = (task for task in self._queue.on_offer() if self.allows(task, robot))
+        return self._filling.best_for(robot, {task: self._queue.parcels[task] for task in its_own})
 
     def _can_leave(self, task: str) -> bool:
         return self._queue.is_on_offer(task) and (

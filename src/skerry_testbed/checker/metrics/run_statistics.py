@@ -228,7 +228,9 @@ def _flow(evidence: Evidence) -> Flow:
         long_stands=len(traffic.long_stands) if traffic else None,
         contacts=None if contacts is None else len(contacts),
         protective_stops=None if contacts is None else stops,
-        mean_parcels_a_trip=known_mean(len(trip) for trip in evidence.loads.trips if start <= trip[0].t < end),
+        mean_parcels_a_trip=known_mean(
+            len(trip) for trip in evidence.loads.trips if start <= trip[0].t < end
+        ),
     )
 
 

@@ -95,7 +95,13 @@ class ChuteDelays:
                         return
 
     def _needless(
-        self, submit: Submit, robot: NodeId, ejects: Sequence[NodeId], stops: Sequence[NodeId], floor: Floor, stay: Span
+        self,
+        submit: Submit,
+        robot: NodeId,
+        ejects: Sequence[NodeId],
+        stops: Sequence[NodeId],
+        floor: Floor,
+        stay: Span,
     ) -> Iterator[tuple[float, NodeId]]:
         """Each minute of the stay in which one of the parcel's `ejects` was open, and the robot was in no line.
 

@@ -492,7 +492,9 @@ class UndeliverableCauses:
         # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
         # back.
         speeds = evidence.speeds_m_s
-        legs_s = [travel.from_induct_s(self._submit.induct, stop, speed) for stop in stops for speed in speeds]
+        legs_s = [
+            travel.from_induct_s(self._submit.induct, stop, speed) for stop in stops for speed in speeds
+        ]
         legs_s += (travel.between_s(*leg, min(speeds)) for leg in permutations(stops, 2))
         return max(legs_s) + start.turn_s + start.handling_s
 
