@@ -44,10 +44,7 @@ class Companions:
         rows, tasks = self._ledger.rows, self._tasks.get((row.carrier, row.trip), ())
         return [rows[task] for task in tasks if task != row.task and task in rows]
 
-    def still_aboard(self, row: Row) -> list[Row]:
-        """Its companions. One that has been given up still has to be taken to a reject lane."""
-        return [
-            other
-            for other in self.of(row)
-            if other.picked and not (other.rejected or other.end.kind is OutcomeKind.DELIVERED)
-        ]
+
+def is_aboard(row: Row) -> bool:
+    """A parcel that has been given up still has to be taken to a reject lane."""
+    return row.picked and not (row.rejected or row.end.kind is OutcomeKind.DELIVERED)

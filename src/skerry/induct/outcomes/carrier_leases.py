@@ -18,7 +18,7 @@ hands, and a station may fail again and again, so each of these has a limit that
 from math import inf
 
 from skerry.floors.next_door import NEXT_DOOR_STAY_S
-from skerry.induct.companions import Companions
+from skerry.induct.companions import Companions, is_aboard
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -102,13 +102,14 @@ class CarrierLeases:
         return self.trips.first_timer(row, self._companions.of(row), now)
 
     def _timer_from(self, station: NodeId, row: Row, now: float) -> CarrierTimer:
-        return self.trips.timer_from(station, row, self._companions.still_aboard(row), now)
+        return self.trips.timer_from(station, row, self._companions.of(row), now)
 
     def _away_s(self, row: Row) -> float:
         return self.trips.away_s(row) + self.rest_of_tour_s(row)
 
     def rest_of_tour_s(self, row: Row) -> float:
-        return self.trips.rest_of_tour_s(row, self._companions.still_aboard(row))
+        """The most that the other parcels aboard may add to its trip, wherever its carrier is."""
+        return self.trips.rest_of_tour_s(row, self._companions.of(row), row.eject)
 
     def renew_companions(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> list[Row]:
         """Its carrier has been at this station. Returns the parcels whose leases that has renewed.
@@ -131,7 +132,9 @@ class CarrierLeases:
             timer.extend(now + self._away_s(other))
 
     def _leased_companions(self, row: Row) -> list[tuple[Row, CarrierTimer]]:
-        aboard = (other for other in self._companions.still_aboard(row) if other.open and not other.void)
+        aboard = (
+            other for other in self._companions.of(row) if is_aboard(other) and other.open and not other.void
+        )
         return [(other, timer) for other in aboard if (timer := self.timers.get(other.task))]
 
     def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:

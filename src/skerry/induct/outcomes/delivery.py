@@ -220,6 +220,8 @@ class Delivery:
     def _as_carried(self, row: Row, request: UnloadRequest) -> Row:
         is_known = row.picked or self._belts_carrier(row) == request.robot
         row = _with_evidence(row, request.evidence)
+        if row.trip and request.may_charge:  # before it goes on with the other parcels
+            row = row.bound_for(row.eject, row.origin, may_charge=True)
         return replace(row, picked=True, carrier=request.robot) if is_known else row
 
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:

@@ -9,6 +9,7 @@ from skerry.floors import guard
 from skerry.floors.layout.capacity import usual_pace
 from skerry.floors.layout.timetables import passages_of
 from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
+from skerry.induct.companions import is_aboard
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
@@ -57,14 +58,14 @@ class TripAllowances:
         drive_s, start = way_s(row), self._ledger.owner if row.origin == NOBODY else row.origin
         if row.carrier_status.at_eject:
             drive_s, start = 0.0, row.eject
-        return self._lease(row, drive_s + self._companions_s(start, row, companions), now)
+        return self._lease(row, companions, drive_s + self._companions_s(start, row, companions), now)
 
     def timer_from(self, station: NodeId, row: Row, companions: Sequence[Row], now: float) -> CarrierTimer:
         """For a carrier that is at this station now."""
         floor = self._context.floor
         has_a_way = station != row.eject and floor.has(station) and floor.has(row.eject)
         drive_s = self._between_s(row, station, row.eject) if has_a_way else 0.0
-        return self._lease(row, drive_s + self._companions_s(station, row, companions), now)
+        return self._lease(row, companions, drive_s + self.rest_of_tour_s(row, companions, station), now)
 
     def _companions_s(self, start: NodeId, row: Row, companions: Sequence[Row]) -> float:
         """What the other parcels aboard may add to its trip. Its carrier may take them first, in any order,
@@ -80,16 +81,15 @@ class TripAllowances:
             return sum(self._between_s(row, *leg) for leg in pairwise(stations))
 
         longest_s = max(way_s(start, *order, row.eject) for order in permutations(chutes[:_COMPANIONS_MAX]))
-        stops_s = len(companions) * (context.handling_s + ASK_NEXT_DOOR_S)
+        stops_s = len(companions) * context.handling_s + len(set(chutes) - {row.eject}) * ASK_NEXT_DOOR_S
         return longest_s - way_s(start, row.eject) + stops_s + self._config.dwell_s * has_room
 
-    def rest_of_tour_s(self, row: Row, companions: Sequence[Row]) -> float:
-        """The most that the other parcels aboard may add, wherever its carrier is."""
-        return self._companions_s(row.eject, row, companions)
+    def rest_of_tour_s(self, row: Row, companions: Sequence[Row], start: NodeId) -> float:
+        return self._companions_s(start, row, list(filter(is_aboard, companions)))
 
-    def _lease(self, row: Row, drive_s: float, now: float) -> CarrierTimer:
+    def _lease(self, row: Row, companions: Sequence[Row], drive_s: float, now: float) -> CarrierTimer:
         timer = self.timer(drive_s, now)
-        if row.heading.may_charge and not self.has_lost_its_carrier(row):
+        if any(one.heading.may_charge for one in (row, *companions)) and not self.has_lost_its_carrier(row):
             timer.void_from = timer.void_at + self._top_up_s
         return timer
 
