@@ -98,7 +98,7 @@ class Filling:
         return len(rows) == aboard and all(row.picked for row in rows) and self._may_add_to(robot, rows)
 
     def best_for(self, robot: NodeId, waiting: Mapping[str, Parcel]) -> str | None:
-        """The parcel that suits a part-loaded robot's tour best, of those that it may take, which are in order.
+        """The parcel that suits a part-loaded robot's tour best. `waiting` has those that it may take.
 
         An empty robot takes the first, so none is passed over for long. There is no choice while some parcel
         has requirements, since few other robots can take that, or has been missed by its belt.
