@@ -1,4 +1,4 @@
-"""The stations' side of robots that carry several parcels: filling them, planning their tours, and waiting."""
+"""How stations fill robots that carry several parcels, plan their tours, and wait for them."""
 
 import pytest
 

@@ -103,7 +103,7 @@ class ChuteDelays:
         floor: Floor,
         stay: Span,
     ) -> Iterator[tuple[float, NodeId]]:
-        """Each minute of the stay in which one of the parcel's `ejects` was open, and the robot was in no line.
+        """Each minute of the stay in which one of its `ejects` was open, and the robot was in no line.
 
         `stops` has the chutes of all the parcels aboard.
         """
