@@ -36,8 +36,8 @@ class Loads:
             aboard.pop(event.position, None)
             if isinstance(event, Handover):
                 if not aboard:
-                    self.trips.append(trip := [])
-                    trips[event.robot] = trip
+                    trips[event.robot] = []
+                    self.trips.append(trips[event.robot])
                 trips[event.robot].append(event)
                 aboard[event.position] = parcels[event.task]
             if aboard:
