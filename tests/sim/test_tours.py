@@ -82,7 +82,7 @@ def test_each_token_and_planned_chute_outlasts_a_restart():
 @pytest.mark.parametrize("kind", ["full", "crash"])
 def test_a_parcel_whose_chute_is_blocked_is_sent_on_from_the_chute_of_the_next(kind):
     site = Site()
-    site.load(a=[EAST], b=[WEST, FAR_EAST])
+    site.load(b=[WEST, FAR_EAST], a=[EAST])
     assert [stop.eject for stop in site.status("a").tour] == [WEST, EAST]
     fault(site, kind, WEST)
     assert delivers(site, "ab", 160) and site.drops() == [("a", EAST), ("b", FAR_EAST)]
