@@ -36,7 +36,7 @@ class Position(Struct, frozen=True, omit_defaults=True):
 
     @property
     def has_a_known_parcel(self) -> bool:
-        """A parcel that has vanished in another's drop keeps its label only so that its ledger hears of that."""
+        """One that has vanished in another's drop keeps its label only so that its ledger hears of that."""
         return self.label not in (None, UNKNOWN_PARCEL) and not (self.has_vanished and self.is_mistaken)
 
     @property

@@ -59,7 +59,7 @@ def with_bundles(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
 def lender_of(seed: int) -> int:
     """The seed whose case this one borrows. Any but a bundle seed has its own.
 
-    Most choose the candidate with the fewest belts, where parcels share robots more often and ledgers cost less.
+    Most choose the candidate with the fewest belts, where more parcels share a robot and ledgers cost less.
     """
     if seed not in BUNDLE_SEEDS:
         return seed
