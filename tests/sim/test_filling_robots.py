@@ -18,9 +18,9 @@ AISLE = "S" + "." * 69 + "S" + "." * 19 + "EEE" + "." * 7 + "S" + "." * 79 + "S"
 class Site(SimSite):
     """Its robots wait at `HOME`, and drive a cell a second."""
 
-    def __init__(self, positions=2, robots=1, toml="", fleet="", **settings):
+    def __init__(self, positions=2, robots=1, toml="", fleet="", aisle=AISLE, **settings):
         fleet = f"fleet = {{{fleet} robots = {robots}, load_positions = {positions}, speed_m_s = [1, 1]}}"
-        fleet_setup = fleet_setup_of([AISLE], f"{fleet}\n{toml}")
+        fleet_setup = fleet_setup_of([aisle], f"{fleet}\n{toml}")
         fleet_setup.start_cells = [AISLE.index("E")] * robots
         super().__init__(fleet_setup, ConfigOverrides(induct=settings))
         self.run(3)
@@ -155,12 +155,32 @@ def test_a_parcel_is_not_overdue_because_its_companions_chute_is_blocked(kind):
     assert not any(task.startswith("a") for task in site.overdue())
 
 
-def test_all_the_parcels_of_a_dead_carrier_are_given_up():
+def test_a_robot_that_waits_at_a_chute_speaks_for_all_its_parcels():
+    site = Site()
+    site.load(a=[EAST], b=[EAST])
+    site.simulation.inject(FaultSpec(kind="full", for_s=500), [EAST])
+    assert site.run(600, lambda: len(site.drops()) == 2, step_s=10)
+    assert sorted(site.drops()) == [("a", EAST), ("b", EAST)] and not site.overdue()
+
+
+def test_a_parcel_is_waited_for_while_its_robot_charges_between_two_stops():
+    battery = "battery = {run_s = 3000, charge_s = 9000}"
+    site = Site(toml=battery, aisle=AISLE.replace("EEE..", "EEE.C"))
+    site.load(a=[FAR_WEST], b=[EAST])
+    site.simulation.inject(FaultSpec(kind="mute"), [0])
+    site.physics._batteries._terms[0].charge = 0.05
+    assert site.run(3000, lambda: len(site.drops()) == 2, step_s=10)
+    assert site.drops() == [("b", EAST), ("a", FAR_WEST)] and site.now > 700
+
+
+def test_no_parcel_of_a_dead_carrier_is_given_up_before_the_last_lease_has_ended():
     site = Site(positions=3)
-    site.load(a=[WEST], b=[EAST], c=[EAST])
+    site.load(a=[FAR_WEST], b=[EAST], c=[EAST])
     site.crash(0)
-    site.run(700)
+    site.run(900)
     assert [site.status(barcode).reason for barcode in "abc"] == ["carrier_lost"] * 3
+    ended_at = [site.status(barcode).ended_at for barcode in "abc"]
+    assert max(ended_at) - min(ended_at) < 5
 
 
 def test_a_station_that_restarts_in_a_dwell_sends_the_robot_off():

@@ -20,7 +20,7 @@ from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.parcel import Parcel
-from skerry.induct.slack import slack_s
+from skerry.induct.slack import USUAL_M_S, slack_s
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import TRIP_MAX, Row
 from skerry.model.node_names import NodeId
@@ -138,4 +138,4 @@ class Filling:
         return [row for row in rows if row.carrier == robot and row.open]
 
     def _slack_s(self, row: Row) -> float:
-        return slack_s(self._context, row, row.speed_m_s, self._context.wall())
+        return slack_s(self._context, row, row.speed_m_s or USUAL_M_S, self._context.wall())

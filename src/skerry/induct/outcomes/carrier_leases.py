@@ -126,11 +126,6 @@ class CarrierLeases:
                 renewed.append(other)
         return renewed
 
-    def on_late_loading(self, row: Row, now: float) -> None:
-        """Its carrier may still be in the berth with the earlier parcels."""
-        for other, timer in self._leased_companions(row):
-            timer.extend(now + self._away_s(other))
-
     def _leased_companions(self, row: Row) -> list[tuple[Row, CarrierTimer]]:
         aboard = (
             other for other in self._companions.of(row) if is_aboard(other) and other.open and not other.void

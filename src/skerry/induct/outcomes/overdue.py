@@ -147,9 +147,6 @@ class OverdueTracker:
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
         self._leases.count(tick_s, now, halted=halted, commits=commits)
-        for task, doubt in self._handover.doubts.items() if self._handover else ():
-            if doubt.lasted_s >= self._config.overdue_s and (row := self._ledger.rows.get(task)):
-                self._leases.on_late_loading(row, now)
         self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
         robots_s = 0.0 if self._context.orders.has_a_pause else tick_s

@@ -193,6 +193,7 @@ class TripAllowances:
             return self._config.standstill_max_s  # in a one-way aisle, carriers don't take turns
         if context.equipment.is_solid:
             return self._config.standstill_max_s  # nor do robots that find a line full come back in order
-        turn_s = UNLOADING_TURN_S + context.handling_s + context.equipment.swap_s
+        drops = max(context.load_positions.values(), default=1)
+        turn_s = drops * (UNLOADING_TURN_S + context.handling_s) + context.equipment.swap_s
         lifts_s = min(LIFT_PATIENCE_S + stuck_s, len(context.robots) * LIFT_PATIENCE_S)
         return min(lifts_s + len(context.robots) * turn_s, self._config.standstill_max_s)
