@@ -136,13 +136,15 @@ def test_the_expected_time_follows_the_tour(at):
 
 
 @pytest.mark.parametrize("disk", [None, "kept", "empty"])
-def test_the_last_parcel_of_a_long_tour_is_never_overdue(disk):
+def test_a_parcel_is_not_overdue_for_being_second_on_a_long_tour(disk):
     site = Site()
-    site.load(a=[FAR_WEST], b=[FAR_EAST])
+    site.load(a=[EAST])
+    site.submit("b", FAR_WEST, priority=1)
+    site.run(5)
     if disk:
         site.simulation.inject(FaultSpec(kind="crash", for_s=2, disk=disk), [HOME])
-    assert site.run(400, lambda: len(site.drops()) == 2)
-    assert sorted(site.drops()) == [("a", FAR_WEST), ("b", FAR_EAST)] and not site.overdue()
+    assert site.run(400, lambda: len(site.drops()) == 2, step_s=10)
+    assert site.drops() == [("b", FAR_WEST), ("a", EAST)] and not site.overdue()
 
 
 @pytest.mark.parametrize("kind", ["full", "crash"])
