@@ -11,6 +11,7 @@ from skerry.admin.layout_review import review
 from skerry.admin.site_floor import new_floor_file
 from skerry.cli.lif_options import lif_options
 from skerry.floors.layout import derive_layout
+from skerry.floors.layout.bays_for_scanners import with_bays_for_scanners
 from skerry.floors.layout.capacity import Pace
 from skerry.floors.layout.crossings import derive_crossings
 from skerry.floors.layout.text import as_text
@@ -73,7 +74,8 @@ def layout(
         raise BadInput(f"{map_path}: {error}") from None
     if crossings:
         radios = (*floor.induct_ids, *(floor.eject_ids if eject_radios else ()))
-        click.echo("\n".join(review_crossings(floor, derive_crossings(floor, derived, radios, reach_m))))
+        found = derive_crossings(floor, with_bays_for_scanners(floor, derived), radios, reach_m)
+        click.echo("\n".join(review_crossings(floor, found)))
         return
     if out:
         with as_bad_input(f"{out}: can't write the drawing", OSError):

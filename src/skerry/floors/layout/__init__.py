@@ -18,7 +18,7 @@ nearby, and robots that still have the earlier plan agree with the others everyw
 
 `guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
 `timetables` times the lights of the passages that are used both ways.
-`crossings` says where a vehicle that has only a scanner must creep.
+`crossings` says where a vehicle that has only a scanner must creep, and `bays_for_scanners` spares it some.
 """
 
 from functools import lru_cache
@@ -29,6 +29,7 @@ from numpy.typing import NDArray
 
 from skerry.floors.floor import Floor
 from skerry.floors.layout.bays import Siding, take_sidings
+from skerry.floors.layout.bays_for_scanners import with_bays_for_scanners
 from skerry.floors.layout.blocks import find_blocks
 from skerry.floors.layout.costs import price_moves, short_cuts, usual_steps
 from skerry.floors.layout.lanes import Lanes
@@ -73,7 +74,8 @@ _CHUTE_LINE, _LONGEST_CHUTE_LINE = 3, 7
 def layout_of(floor: Floor, equipment: Equipment) -> TrafficLayout:
     """That of a site with solid robots. All parts of a process share it."""
     assert equipment.traffic is not UNSET
-    return derive_layout(floor, equipment.berths, equipment.traffic.line)
+    layout = derive_layout(floor, equipment.berths, equipment.traffic.line)
+    return layout if equipment.scanner is UNSET else with_bays_for_scanners(floor, layout)
 
 
 def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout:

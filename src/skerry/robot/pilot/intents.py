@@ -106,7 +106,7 @@ class Neighbours:
             at = base.index(cell)
             leaves = follows and at < len(base) - 1 and intent.stands_since is None
             is_ahead = leaves and (base[at - 1] == origin if at else base[1] != origin)
-            if is_ahead:
+            if is_ahead and (at or not turns(origin, cell, base[1])):  # or else it leaves to the side
                 cells = (*base, *intent.next_cells)[max(at - 1, 0) : at + _NO_TURN + 1]
                 is_ahead = not any(map(turns, cells, cells[1:], cells[2:]))
             is_behind = stands and at > 1 and base[at - 1] == origin

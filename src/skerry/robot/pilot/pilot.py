@@ -117,7 +117,7 @@ class Pilot:
         spare_s = self._release(cell, progress) if is_ready else inf
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf
-        if spare_s < _ASKS_S and not standstills.barred_before:
+        if spare_s < _ASKS_S and (not standstills.barred_before or self._free_since < inf):
             self._passages.ask()
         else:
             self._passages.withdraw()
@@ -197,8 +197,7 @@ class Pilot:
             and neighbours.come_sooner(cell, origin, self._needs_since, now)
         ):
             return False
-        if not self._standstills.barred_before:
-            passages.ask()
+        passages.ask()
         return passages.is_granted() or self._alarm.is_past(passages.waits_until(self._free_since))
 
     def _right_of_way(self) -> RightOfWay | None:

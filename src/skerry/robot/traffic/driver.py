@@ -180,7 +180,9 @@ class Driver:
                     cell: at for cell, at in self._stopped_at.items() if at >= self.trail.since
                 }
                 self._stopped_at[blocker] = now
-            self._plan_at = now + self._patience_s * self.random.uniform(0.5, 1.5)
+            # A pilot names a blocker only once that stands, and the vehicle has already lost time behind it.
+            waits_s = self._patience_s * self.random.uniform(0.5, 1.5)
+            self._plan_at = now if self.road_map.is_blind else now + waits_s
         self.obstacles.observe(blocker, now)
         self._remember(state.sight if blocker is None else (*state.sight, blocker))
 
