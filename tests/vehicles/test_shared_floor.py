@@ -3,11 +3,14 @@
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.floors.layout import layout_of
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.drivers.vda5050.writer import Writer
 from skerry.transfer.hardware import Lift
+from tests.pilot.test_pilot import way_between
+from tests.pilot.test_right_of_way import obtuse_merge
 from tests.pilot.wandering import Wanderers, drawn
 from tests.vehicles.solid_agv import DrivenFleet, SolidAgv
 from tests.world.floors import fleet_setup_of, open_rows
@@ -123,6 +126,23 @@ def test_an_order_that_the_last_will_has_cancelled_gets_no_update():
     robot.wired.connect()
     assert fleet.advance(60, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
     assert cancelled not in [order["orderId"] for order in robot.agv.orders[seen:]]
+
+
+def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(caplog):
+    class Stiff(SolidAgv):
+        def point(self, node, edge):
+            if "theta" in node["nodePosition"]:
+                node = {"nodePosition": node["nodePosition"] | {"theta": self.theta}}
+            return super().point(node, edge)
+
+    setup = obtuse_merge(1)
+    way = way_between(setup.floor, "b", "out")
+    join = way.index(setup.floor.ground.cell_at("join"))
+    setup.start_cells, setup.equipment = [way[join - 1]], replace(setup.equipment, turn_s=3.0)
+    fleet = DrivenFleet(setup, kind=Stiff)
+    (robot := fleet.robots[0]).route = tuple(way[join - 1 : join + 2])
+    assert fleet.advance(40, lambda: robot.pose.cell == robot.route[-1])
+    assert any("theta" in getattr(record, "why", "") for record in caplog.records)
 
 
 def test_a_lift_is_done_only_once_it_has_been_made_at_its_cell():

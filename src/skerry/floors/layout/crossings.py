@@ -3,6 +3,7 @@
 An *axis* of a cell is a move and its opposite, and has the number of the lower. A vehicle that enters a cell
 along its *main axis* needn't creep, and any other does. That axis is one by which a lane comes in. Of several
 it is the one along which the floor is most open, so traffic along an aisle goes before traffic across it.
+On tracks, a one-way track that runs straight through comes first.
 
 A *crossing* is a cell into which lanes come along several axes, on open floor or at a junction of tracks. Its
 *owner* is the nearest station that has a radio and a clear line to it. A crossing with an owner has no use
@@ -24,6 +25,7 @@ from skerry.floors.layout.records import TrafficLayout
 from skerry.model.node_names import NOBODY, NodeId
 
 _WIDEST_AISLE = 4  # cells
+_THROUGH = 2 * _WIDEST_AISLE + 2  # more than any breadth
 _NO_AXIS = 255
 _PARTS = 1000  # of a cell, to which a graph's positions are rounded
 
@@ -58,7 +60,8 @@ def derive_crossings(
         runs = is_joined * (1 + ground.on_arrival(runs))
     half, comes_in = len(ground.moves) // 2, ground.backwards(layout.lanes)
     breadths, has_a_lane = 1 + (runs + runs[::-1])[:half], (comes_in | comes_in[::-1])[:half]
-    main_axes = np.where(has_a_lane.any(axis=0), breadths * has_a_lane, breadths).argmax(axis=0)
+    merits = breadths * has_a_lane + (_THROUGH * through_lanes(floor, layout) if floor.tracks else 0)
+    main_axes = np.where(has_a_lane.any(axis=0), merits, breadths).argmax(axis=0)
     is_open = is_joined.sum(axis=0) > 2 if floor.tracks else (breadths > _WIDEST_AISLE).all(axis=0)
     cells = np.flatnonzero(is_open & (has_a_lane.sum(axis=0) > 1))
     owners, relays = (
@@ -66,6 +69,14 @@ def derive_crossings(
         for stations in _two_nearest(floor, cells, radios, reach_m).tolist()
     )
     return Crossings(main_axes.astype(np.uint8), tuple(cells.tolist()), owners, relays)
+
+
+def through_lanes(floor: Floor, layout: TrafficLayout) -> NDArray[np.bool_]:
+    """By axis and cell: whether a one-way track comes in along that axis, and goes straight on. A layout's
+    two-way tracks mostly lead to parking and chargers, so they count for less."""
+    ground = floor.ground
+    goes_on = ground.backwards(layout.lanes) & layout.lanes[::-1] & ~ground.open
+    return np.asarray(goes_on | goes_on[::-1])[: len(ground.moves) // 2]
 
 
 def _two_nearest(

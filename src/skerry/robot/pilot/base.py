@@ -41,6 +41,7 @@ class Base:
         self._creep_end = Point(0.0, 0.0, 0)
         self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
         self._turn_ends = 0  # the number of the last point of its last turn
+        self._has_skipped_a_turn = False  # since its last step; such a vehicle turns as it sets off
 
     @property
     def end_cell(self) -> Cell:
@@ -66,6 +67,9 @@ class Base:
                 del middles[0], self.way[0]
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
+            self._has_skipped_a_turn |= 0 < self.last_point == self._turn_ends and not rolls(
+                self._heading, progress.heading_rad
+            )
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
             self._run_up_m = 0.0
         self.steps = len(middles)
@@ -105,7 +109,7 @@ class Base:
                     self._creep_ends, self._creep_end = self.last_point, self._new_points[-1]
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
-        self.steps += 1
+        self.steps, self._has_skipped_a_turn = self.steps + 1, False
         self._run_up_m += left_m
         self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
         self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
@@ -213,7 +217,7 @@ class Base:
 
     def spare_s(self, progress: Progress) -> float:
         """For how long after this report the next cell can be held back, without slowing the vehicle."""
-        if self.is_over:
+        if self.is_over or self._has_skipped_a_turn:
             return 0.0
         is_taken, speeds = progress.order == self.order.id, self.limits.speeds
         left_m, place = 0.0, complex(progress.x_m, progress.y_m)

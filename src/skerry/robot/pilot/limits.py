@@ -2,7 +2,7 @@
 
 A step is the straight drive between the middles of two cells, and its *rivals* are the steps nearby. Of two
 steps that cross or merge, the one with the lower *rank* creeps, and both do if their ranks are equal. A lane
-ranks above any other step, and a lane that leads to a junction along its main axis ranks highest. Two lanes
+ranks above any other step, and a lane along the main axis of its nearest junction ranks highest. Two lanes
 into a crossing that has an owner both creep, unless that has granted the passage.
 
 Steps that point at each other have a limit instead, and so has a step before a bend that hides the track.
@@ -11,7 +11,6 @@ Places are complex numbers of metres. A rival is turned and shifted so that the 
 
 from cmath import phase
 from collections.abc import Iterator
-from enum import IntEnum
 from functools import lru_cache
 from itertools import pairwise
 from math import ceil, cos, inf, pi, sin
@@ -19,7 +18,7 @@ from typing import NamedTuple
 
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import layout_of
-from skerry.floors.layout.crossings import Crossings
+from skerry.floors.layout.crossings import Crossings, through_lanes
 from skerry.floors.waypoints import node_at
 from skerry.model.equipment import Equipment
 from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD
@@ -30,7 +29,7 @@ LEAST_M = 0.002
 
 _LONGEST_STEP = 1.5  # in cells
 _PARALLEL_RAD = 0.01
-_JUNCTION_STEPS = 8  # a step that is further from its next junction takes no rank from it
+_JUNCTION_STEPS = 8  # a step that is further from a junction takes no rank from it
 
 Profile = tuple[tuple[float, float], ...]
 """The parts of a step, in order. Each ends so many metres from the step's start, and has a speed limit."""
@@ -51,10 +50,12 @@ class Step(NamedTuple):
         return self.granted != self.creeping
 
 
-class _Rank(IntEnum):
-    NO_LANE = 0
-    LANE = 1
-    MAIN_AXIS = 2
+class _Rank(NamedTuple):
+    is_a_lane: bool = False
+    is_main: bool = False
+    # On tracks, several lanes that are not the main one may meet. These two spare one of them its creep.
+    runs_through: bool = False
+    axis: int = 0
 
 
 class _Zone(NamedTuple):
@@ -71,6 +72,7 @@ class Limits:
         self.speeds = speeds = SafeSpeeds.of(equipment)
         self._ground, self._crossings = floor.ground, crossings
         self._lanes = layout_of(floor, equipment).lanes
+        self._runs_through = through_lanes(floor, layout_of(floor, equipment))
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
         self.backs_within_m = self._backs_within_m()
@@ -111,7 +113,7 @@ class Limits:
     def gives_way(self, origin: Cell, goal: Cell) -> bool:
         """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
         rank = self._rank(origin, goal)
-        return not rank or (rank < _Rank.MAIN_AXIS and len(self.step(origin, goal).creeping) > 1)
+        return not rank.is_a_lane or (not rank.is_main and len(self.step(origin, goal).creeping) > 1)
 
     def neighbours(self, cell: Cell) -> list[Cell]:
         """The free cells that a step joins to this one, in either direction."""
@@ -146,11 +148,13 @@ class Limits:
                 continue
             its_rank, angle = self._rank(*rival), abs(phase(last - first))
             if rival[::-1] in in_line or angle >= pi - SLIGHT_BEND_RAD:
-                if its_rank or not rank:
-                    limit_m_s = speeds.against_a_lane_m_s if its_rank and not rank else speeds.head_on_m_s
+                if its_rank.is_a_lane or not rank.is_a_lane:
+                    is_against = its_rank.is_a_lane and not rank.is_a_lane
+                    limit_m_s = speeds.against_a_lane_m_s if is_against else speeds.head_on_m_s
                     always += self._facing(first, last, limit_m_s, is_in_line=rival[::-1] in in_line)
             elif rival not in in_line and angle > _PARALLEL_RAD:
-                if rank and its_rank and rival[1] == goal and goal in self._crossings.owners:
+                is_owned = rival[1] == goal and goal in self._crossings.owners
+                if rank.is_a_lane and its_rank.is_a_lane and is_owned:
                     zones = ungranted
                 else:
                     zones = always if rank <= its_rank else unconfirmed
@@ -164,14 +168,25 @@ class Limits:
     def _rank(self, origin: Cell, goal: Cell) -> _Rank:
         ground = self._ground
         if not self._lanes.item(ground.move(origin, goal), origin):
-            return _Rank.NO_LANE
-        for _ in range(_JUNCTION_STEPS if self.floor.tracks else 0):
-            if len(around := self.neighbours(goal)) != 2:
-                break
-            origin, goal = goal, sum(around) - origin
-        heading = ground.heading_after(origin, goal)
-        is_main = self._crossings.main_axes.item(goal) in (heading, ground.opposite(heading))
-        return _Rank.MAIN_AXIS if is_main else _Rank.LANE
+            return _Rank()
+        junction, towards = self._nearest_junction(origin, goal)
+        move = ground.move(junction, towards)
+        axis = min(move, ground.opposite(move))
+        is_main = self._crossings.main_axes.item(junction) == axis
+        if not self.floor.tracks:
+            return _Rank(is_a_lane=True, is_main=is_main)
+        return _Rank(True, is_main, bool(self._runs_through.item(axis, junction)), axis)
+
+    def _nearest_junction(self, origin: Cell, goal: Cell) -> tuple[Cell, Cell]:
+        """With its neighbour on the way to this step. It is the step's own end if no junction is near."""
+        ends = [(goal, origin), (origin, goal)]
+        for _ in range(_JUNCTION_STEPS + 1 if self.floor.tracks else 0):
+            for side, (cell, before) in enumerate(ends):
+                if len(around := self.neighbours(cell)) > 2:
+                    return cell, before
+                if len(around) == 2:
+                    ends[side] = sum(around) - before, cell
+        return goal, origin
 
     def _rivals(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell]]:
         """They include steps against an arrow, since a vehicle may back up or be found anywhere."""

@@ -87,7 +87,9 @@ class Relay:
         if sent.is_taken:
             self._taken, self._passed, self.failures = self._id, sent.passed, 0
             self.cells = sent.cells
-            self.ignores_turns |= sent.has_missed_its_turn(state)
+            if sent.has_missed_its_turn(state):
+                self.ignores_turns = True
+                self._writer.left_out.add("it ignores a node's theta, so it may touch another as it turns")
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
         if was_idle and sent.shown > shown:
