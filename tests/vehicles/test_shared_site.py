@@ -1,84 +1,48 @@
 """Vehicles with bodies and scanners share a floor, through a real Mosquitto and real nodes."""
 
-import json
-import threading
-import time
-from queue import SimpleQueue
+from itertools import product
 
 import pytest
-from paho.mqtt.client import CallbackAPIVersion, Client
 
+from skerry.admin.site_folder import SiteFolder
 from skerry.floors.floor import map_text
-from skerry_testbed.checker.evidence.contacts import find_contacts
-from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
+from skerry.model.node_names import name_of
+from skerry.site_plan.rights import crossings_of
 from tests.runtime.bench import bench, eventually, own_address, skerry
 from tests.runtime.test_agv import start_broker
-from tests.vehicles.solid_agv import SolidAgv
+from tests.vehicles.solid_hall import Hall
 from tests.vehicles.test_peers import use_a_vehicle, validator
-from tests.vehicles.test_shared_floor import EQUIPMENT
-from tests.world.floors import fleet_setup_of
 
 pytestmark = pytest.mark.full
 
 ROWS = ["....E.......", *["." * 12] * 4, "...@S..@S...", *["." * 12] * 3]
 STARTS = [(0, 2), (11, 2), (0, 6), (11, 6), (2, 8), (9, 8)]
+ENDED = "delivered", "undeliverable", "unconfirmed"
+PATIENCE_S = 600.0  # for the next sign of progress; it only ends a test that has failed
+MOTION = {"accel_m_s2": 2, "turn_s": 0.5}
 
 
-class Hall(threading.Thread):
-    """The vehicles, in real time."""
-
-    def __init__(self, host, port):
-        super().__init__(daemon=True)
-        setup = fleet_setup_of(ROWS, "fleet.speed_m_s = [1.5, 1.5]\n" + EQUIPMENT, STARTS)
-        self.bodies, self.floor = PilotedFleet(setup, RADIOS["none"]).bodies, setup.floor
-        self.heard, self.runs, self.lifts, self.now = SimpleQueue(), True, [], 0.0
-        self.client = Client(CallbackAPIVersion.VERSION2)
-        self.client.on_message = lambda _client, _data, message: self.heard.put(message)
-        self.client.connect(host, port)
-        self.client.subscribe([("uagv/v2/virtual/+/order", 0), ("uagv/v2/virtual/+/instantActions", 0)])
-        self.client.loop_start()
-        self.agvs = {f"agv-{number}": self.build(number) for number in range(len(STARTS))}
-
-    def build(self, number):
-        def publish(topic, payload):
-            self.client.publish(f"uagv/v2/virtual/agv-{number}/{topic}", payload)
-
-        def on_lift(kind, station):
-            self.lifts.append((kind, station))
-
-        return SolidAgv(self.bodies, self.floor, number, publish, 0j, on_lift)
-
-    def run(self):
-        began = time.monotonic()
-        while self.runs:
-            time.sleep(0.02)
-            self.now = time.monotonic() - began
-            for agv in self.agvs.values():
-                agv.tick(self.now)
-            while not self.heard.empty():
-                *_, name, topic = (message := self.heard.get()).topic.split("/")
-                self.agvs[name].receive(topic, json.loads(message.payload))
-
-    def stop(self):
-        self.runs = False
-        self.join()
-        self.client.loop_stop()
-
-
-def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request):
-    (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
-    with bench(tmp_path, inducts=1, ejects=2, robots=len(STARTS), floor=floor) as site:
-        start_broker(site, port := own_address()[1])
-        for number in range(len(STARTS)):
-            own = {"serial_number": f"agv-{number}", "speed_m_s": 1.5, "load_sensor": True}
-            use_a_vehicle(site, port, f"robot-{number}", **own)
-        with site.editing("site") as config:
-            config["handling_s"] = 1.0
-            config["equipment"] = {"accel_m_s2": 2, "turn_s": 0.5, "traffic": {}, "scanner": {}}
+def open_the_hall(site, request, rows, starts, *, is_planned=True):
+    start_broker(site, port := own_address()[1])
+    with site.editing("site") as config:
+        config["handling_s"] = 1.0
+        config["equipment"] = MOTION | ({"traffic": {}, "scanner": {}} if is_planned else {})
+    for number in range(len(starts)):
+        own = {"serial_number": f"agv-{number}", "speed_m_s": 1.5, "load_sensor": True}
+        use_a_vehicle(site, port, f"robot-{number}", **own)
+    if is_planned:
         applied = skerry("plan", "apply", "--site", site.folder, "--yes", "--accept", "site-stopped")
         assert applied.returncode == 0, applied.stderr
-        (hall := Hall(site.host, port)).start()
-        request.addfinalizer(hall.stop)
+    (hall := Hall(site.host, port, rows, starts)).start()
+    request.addfinalizer(hall.stop)
+    return hall
+
+
+@pytest.mark.parametrize("is_planned", [True, False], ids=["in the plan", "by default"])
+def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request, is_planned):
+    (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
+    with bench(tmp_path, inducts=1, ejects=2, robots=len(STARTS), floor=floor) as site:
+        hall = open_the_hall(site, request, ROWS, STARTS, is_planned=is_planned)
         site.start(*site.names)
         tasks = {f"P{number}": f"eject-{number % 2}" for number in range(6)}
         for task, eject in tasks.items():
@@ -87,10 +51,56 @@ def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path
         site.kill(robot := f"robot-{loaded[0].number}")
         site.start(robot)
 
-        ended = [site.await_state(task, "delivered", "undeliverable", "unconfirmed") for task in tasks]
+        ended = [site.await_state(task, *ENDED) for task in tasks]
         hall.stop()
         assert [task["state"] for task in ended] == ["delivered"] * len(tasks)
         assert sorted(station for kind, station in hall.lifts if kind == "drop") == sorted(tasks.values())
-        assert find_contacts([hall.bodies.poses.take(hall.now)]) == []
+        assert hall.contacts() == []
         for order in (order for agv in hall.agvs.values() for order in agv.orders):
             validator("2.1.0", "order").validate(order)
+
+
+def test_fifty_vehicles_deliver_with_no_contact_while_robots_and_owners_are_killed(tmp_path, request):
+    """Each fault waits for a number of picks, and no wait has to be short, so a slow machine only takes
+    longer. A stand stops if its station dies in a loading, so the induct station that dies has no parcel."""
+    chutes = "....@S......@S......@S....."
+    rows = [".....E.......E.......E.....", *["." * 27] * 8, chutes, *["." * 27] * 9]
+    starts = list(product(range(0, 27, 3), (3, 5, 7, 12, 14, 16)))[:50]
+    (floor := tmp_path / "floor.map").write_text(map_text(rows))
+    with bench(tmp_path, inducts=3, ejects=3, robots=len(starts), floor=floor) as site:
+        with site.editing("site") as config:
+            config["radio"]["eject_radios"] = True
+            config["induct"] |= {"overdue_s": 900.0, "grace_s": 900.0, "give_up_s": 2700.0}
+        hall = open_the_hall(site, request, rows, starts)
+        plan = SiteFolder(site.folder).plan().plan
+        owners = set(map(name_of, crossings_of(plan, plan.floor()).owners.values()))
+
+        def await_(look):
+            return eventually(lambda: site.check_alive() or look(), PATIENCE_S)
+
+        site.start(*site.names)
+        await_(lambda: all(agv.got for agv in hall.agvs.values()))
+        tasks = {f"P{number}": (f"induct-{number % 2 * 2}", f"eject-{number % 3}") for number in range(24)}
+        for task, (induct, eject) in tasks.items():
+            hall.stands[induct].append(task)
+            assert site.submit(task, eject, induct).status_code == 201
+
+        def at_speed():
+            return [agv for agv in hall.agvs.values() if agv.body.speed > 0.5 and agv.aboard]
+
+        for picks, owner in ((4, "eject-1"), (9, "induct-1"), (14, "eject-0")):
+            assert owner in owners
+            await_(lambda n=picks: sum(kind == "pick" for kind, _ in hall.lifts) >= n)
+            carrier = await_(at_speed)[0]
+            empty = sorted((a for a in hall.agvs.values() if not a.aboard), key=lambda a: -a.body.speed)
+            killed = [owner, *(f"robot-{agv.number}" for agv in (carrier, *empty[:3]))]
+            site.kill(*killed)
+            site.start(*killed)
+
+        for count in range(1, len(tasks) + 1):
+            await_(lambda count=count: len(hall.places) >= count)
+        ended = [site.await_state(task, *ENDED, at=induct) for task, (induct, _) in tasks.items()]
+        hall.stop()
+        assert [task["state"] for task in ended] == ["delivered"] * len(tasks)
+        assert hall.places == {task: eject for task, (_, eject) in tasks.items()}
+        assert hall.contacts() == []
