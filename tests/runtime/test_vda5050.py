@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from skerry.floors.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
+from skerry.model.standing_orders import StandingOrders
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.pilot import Pilot
 from skerry.transfer import ChassisVehicle
@@ -118,7 +119,9 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
     talk, memory = Talk(), Memory()
     talk.pilot.on_message("state", json.dumps(IDLE | {"orderId": drive}).encode(), 0)
     memory.commit({"deck": msgpack.encode(deck_with(Label("P", 0, 0), PICK, PICK.cell))})
-    vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, Mock(), memory)
+    vehicle = ChassisVehicle(
+        Mock(floor=FLOOR, handling_s=1.0, orders=StandingOrders()), talk.pilot, Mock(), memory
+    )
     states = [state for _ in range(3) for state in vehicle.step(0.0)]
     assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
 
@@ -130,7 +133,7 @@ class Carrier(Talk):
         super().__init__(**settings)
         self.memory = Memory()
         self.memory.commit({"deck": msgpack.encode(deck)})
-        context = Mock(floor=FLOOR, handling_s=1.0)
+        context = Mock(floor=FLOOR, handling_s=1.0, orders=StandingOrders())
         self.now, self.decks = 0.0, []
         self.vehicle = ChassisVehicle(context, self.pilot, Mock(), self.memory, trust_lifts=True)
 
