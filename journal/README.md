@@ -115,6 +115,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
 - [2660](2660-the-pilots-orders-in-vda-5050.md) The pilot's orders in VDA 5050.
 - [2860](2860-traffic-control-by-default.md) Traffic control by default.
+- [2861](2861-load-positions-in-vda-5050.md) Load positions in VDA 5050.
+- [2862](2862-who-creeps-on-tracks.md) Who creeps on tracks, and what the racetrack can deliver.
 - [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
 - [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
 

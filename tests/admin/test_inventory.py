@@ -12,6 +12,7 @@ import tomllib
 import pytest
 
 from skerry.admin.examples import EXAMPLES
+from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, name_of, prefix_of
@@ -340,3 +341,32 @@ def test_two_real_vehicles_get_traffic_control_unless_they_steer_round_each_othe
     second = VEHICLE.replace("0.9,", "0.10,").replace(",1,", ",2,")
     init("".join([stations[0], *bare, VEHICLE, second]), *["--steers-round"] * steers_round)
     assert folder.plan().plan.settings.has_scanners is not steers_round
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ("'front','back'|", 2),
+        ("'front','back','top'|2", 2),
+        ("|", 1),
+        ("'front'|2", "names of all 2"),
+        ("|5", "<= 4"),
+    ],
+)
+def test_a_vehicle_has_as_many_load_positions_as_it_has_names(init, folder, cells, expected):
+    names, count = cells.split("|")
+    stations = SHORT.format(VDA + ",vehicle.load_positions,load_positions")
+    said = init(stations + VEHICLE.replace("\n", f',"[{names}]",{count}\n'))
+    if isinstance(expected, str):
+        assert expected in said and not folder.path.exists()
+    else:
+        assert folder.plan().plan.nodes[id_of("robot-0")].load_positions == expected
+
+
+def test_init_gives_load_positions_and_a_pulled_plan_keeps_them(init, folder):
+    run("init", "bench.map", "--robots", 2, "--load-positions", 3, "--capability", "cold=1-1")
+    write_draft(folder, folder.plan())
+    plan = sign(folder)
+    assert plan.load_positions() == {0: 3, 1: 3}
+    assert plan.nodes[1].capabilities == ("cold",)
+    assert "--load-positions: the inventory says" in init(CLEAN, "--load-positions", 2)

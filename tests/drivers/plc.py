@@ -50,11 +50,12 @@ class Hall:
     def move(self, vehicle, deed, is_blind):
         state, stations = self.state, self.config["stations"]
         station = min(stations, key=lambda name: math.dist(stations[name], (deed["x"], deed["y"])))
+        deck = vehicle + deed.get("position", "")
         if deed["ev"] == "picked":
-            state["deck"][vehicle] = task = state["shown"].pop(station, None)
+            state["deck"][deck] = task = state["shown"].pop(station, None)
             if task:
                 state["where"][task], state["place"][task] = PICKED, vehicle
-        elif task := state["deck"].pop(vehicle, None):
+        elif task := state["deck"].pop(deck, None):
             state["place"][task] = "reject" if deed.get("station") == "reject" else station
             is_counted = state["place"][task] == station and not is_blind
             state["count"][station] = state["count"].get(station, 0) + is_counted

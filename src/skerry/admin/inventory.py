@@ -10,6 +10,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 from skerry.admin.inventory_drivers import check_nothing_stands_in_silently, machines_of, tables_in, value_of
 from skerry.admin.inventory_rows import Row, read_rows
@@ -19,6 +20,7 @@ from skerry.admin.plan_draft import LETTERS
 from skerry.floors.floor import Cell, Floor
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.csv_file import names_in
+from skerry.model.equipment import LoadPositions
 from skerry.model.errors import BadInput
 from skerry.model.node_labels import check_label
 from skerry.model.node_names import IDS, Kind, NodeId, id_of, is_mirror, kind_of, name_of, prefix_of
@@ -28,6 +30,7 @@ _ON_THE_FLOOR = ("robot", *LETTERS)
 _ONLY_FOR = {
     "zone": ("mirror", *LETTERS),
     "capabilities": ("robot",),
+    "load_positions": ("robot",),
     "trust_lifts": ("robot",),
     "heading_deg": tuple(LETTERS),
     "radio_interface": _ON_THE_FLOOR,
@@ -59,7 +62,8 @@ def read_inventory(path: Path, floor: Floor, warn: Callable[[str], None]) -> dic
         with row.cell("radio_interface") as text:
             own |= {"radio_interface": check_host(text)} if text else {}
         at = None if cell is None else floor.ground.at(cell)
-        nodes[node] = NewNode(located[node], at, _listing(row, taken, capabilities), own)
+        listing = _listing(row, taken, capabilities) | _load_positions(row, tables.get("vehicle", {}))
+        nodes[node] = NewNode(located[node], at, listing, own)
     _check_numbered_in_turn(rows)
     check_nothing_stands_in_silently(rows)
     for prefix, cells in (("induct", floor.inducts), ("eject", floor.ejects)):
@@ -210,3 +214,15 @@ def _listing(row: Row, taken: _Taken, capabilities: set[str]) -> dict[str, objec
     with row.cell("heading_deg") as text:
         keys |= {"heading_deg": value_of(text, Heading)} if text else {}
     return keys
+
+
+def _load_positions(row: Row, vehicle: Mapping[str, Any]) -> dict[str, object]:
+    """A VDA 5050 vehicle has as many as it has names for, unless the row gives it fewer."""
+    is_named = vehicle.get("kind") == "vda5050"
+    named = len(vehicle.get("load_positions", ())) if is_named else 0
+    with row.cell("load_positions") as text:
+        count = value_of(text, LoadPositions) if text else named
+        assert isinstance(count, int)
+        if is_named and count > max(named, 1):
+            raise BadInput(f"expected the names of all {count} in the column 'vehicle.load_positions'")
+    return {"load_positions": count} if count > 1 else {}

@@ -24,6 +24,7 @@ _HEADINGS = {
     "host": ("host", "hostname", "ip", "ipaddress", "address"),
     "zone": ("zone",),
     "capabilities": ("capabilities", "capability"),
+    "load_positions": ("loadpositions",),
     "x": ("x",),
     "y": ("y",),
     "at": ("at",),

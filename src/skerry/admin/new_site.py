@@ -65,6 +65,7 @@ def write_site(
     belt: str = "any",
     capabilities: Sequence[tuple[str, range]] = (),
     *,
+    load_positions: int = 1,
     cell_m: float = 1.0,
     lif: LifOptions | None = None,
     warn: Callable[[str], None] = print,
@@ -86,8 +87,13 @@ def write_site(
         if not able or able.stop > robots:
             raise BadInput(f"--capability {name}: expected robots from 0 to {robots - 1}, the lower first")
         for robot in able:
-            listing = {"capabilities": sorted({one for one, its in capabilities if robot in its})}
+            listing: dict[str, object] = {
+                "capabilities": sorted({one for one, its in capabilities if robot in its})
+            }
             nodes[robot] = nodes[robot]._replace(listing=listing)
+    for robot in range(robots if load_positions > 1 else 0):
+        listing = {**nodes[robot].listing, "load_positions": load_positions}
+        nodes[robot] = nodes[robot]._replace(listing=listing)
     return write_nodes(file, out, nodes, ports, accepted, belt)
 
 

@@ -210,6 +210,8 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
             keys["zone"] = member.zone
         if member.capabilities:
             keys["capabilities"] = list(member.capabilities)
+        if member.load_positions > 1:
+            keys["load_positions"] = member.load_positions
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())
     document = _without_none(to_builtins(plan.settings)) | {
         "edited_from": plan.draft_id,

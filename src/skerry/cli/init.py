@@ -18,6 +18,7 @@ from skerry.admin.site_floor import new_floor_file
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.lif_options import lif_options
 from skerry.floors.lif import LifOptions
+from skerry.model.equipment import MOST_LOAD_POSITIONS
 from skerry.model.errors import BadInput
 from skerry.model.node_names import IDS, id_of
 from skerry.model.real_hardware import Real
@@ -78,6 +79,12 @@ def _location(option: str) -> Location:
     help="Give it to these robots, as in oversize=0-4. It may be repeated.",
 )
 @click.option(
+    "--load-positions",
+    default=1,
+    type=click.IntRange(1, MOST_LOAD_POSITIONS),
+    help="The parcels that each robot can carry at once.",
+)
+@click.option(
     "--steers-round",
     is_flag=True,
     help="The inventory's vehicles steer round each other by themselves, and need no traffic control.",
@@ -96,6 +103,7 @@ def init(
     accept: tuple[str, ...],
     belt: str,
     capability: tuple[str, ...],
+    load_positions: int,
     steers_round: bool,
     cell_m: float,
     lif: LifOptions,
@@ -113,12 +121,24 @@ def init(
         computers, capabilities = list(map(_location, host)), list(map(_capability, capability))
         counts = robots, inducts, ejects
         names = write_site(
-            map_path, out, *counts, computers, ports, accept, belt, capabilities, cell_m=cell_m, lif=lif
+            map_path,
+            out,
+            *counts,
+            computers,
+            ports,
+            accept,
+            belt,
+            capabilities,
+            load_positions=load_positions,
+            cell_m=cell_m,
+            lif=lif,
         )
     else:
-        for option in ("robots", "host", "capability"):
+        for option in ("robots", "host", "capability", "load_positions"):
             if click.get_current_context().get_parameter_source(option) is not ParameterSource.DEFAULT:
-                raise BadInput(f"--{option}: the inventory says that, so expected only one of the two")
+                raise BadInput(
+                    f"--{option.replace('_', '-')}: the inventory says that, so expected only one of the two"
+                )
         file = new_floor_file(map_path, lif, cell_m, inducts, ejects)
         for note in file.notes:
             click.echo(note)

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct, field
 
 from skerry.floors.ground import At
 from skerry.floors.lif import LifOptions
-from skerry.model.equipment import Equipment, LoadPositions
+from skerry.model.equipment import MOST_LOAD_POSITIONS, Equipment, LoadPositions
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import id_of, prefix_of
 from skerry.model.standing_orders import Area
@@ -27,6 +27,7 @@ _T = TypeVar("_T")
 
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 Heading = Annotated[float, Meta(ge=-360, le=360)]
+_PositionName = Annotated[str, Meta(min_length=1, max_length=80)]
 HostPort = str  # checked by `address_of`
 
 _HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
@@ -95,6 +96,8 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     speed_m_s: Positive = 1.5
     station_type: str = "floor"
     load_type: str = "EPAL"
+    # Each is an `lhd` and a `loadPosition`, and holds one parcel that no other rests on.
+    load_positions: Annotated[tuple[_PositionName, ...], Meta(max_length=MOST_LOAD_POSITIONS)] = ()
     action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
     reject_parameters: Annotated[Mapping[str, str | float | bool], Meta(min_length=1)] = field(
         default_factory=lambda: {"stationName": "reject"}
@@ -119,6 +122,10 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     # measured. It is off because it needs the broker's certificate. Turn it on if the broker is not on the
     # vehicle. journal/42-hardware.md is about this driver, and docs/threat-model.md has the risk.
     ca_file: Path | None = None  # TLS to the broker
+
+    def __post_init__(self) -> None:
+        if len({*self.load_positions}) < len(self.load_positions):
+            raise ValueError("load_positions: expected each name once, since loads can't be stacked")
 
 
 class Tls(Table, frozen=True, kw_only=True):

@@ -41,7 +41,7 @@ _READ_FROM_3 = {
     "maximumAcceleration": "accelerationMax",
     "maximumDeceleration": "decelerationMax",
 }
-_TEXTS = frozenset(("orderId", "lastNodeId", "actionId", "loadId", "mapId", "errorType"))
+_TEXTS = frozenset(("orderId", "lastNodeId", "actionId", "loadId", "loadPosition", "mapId", "errorType"))
 
 
 def read(payload: bytes, shape: type[_T]) -> _T:

@@ -67,6 +67,10 @@ class _Type(_Part, frozen=True):
     navigation_types: tuple[str, ...] | str = ()
 
 
+class _Loads(_Part, frozen=True):
+    load_positions: tuple[str | int, ...] = ()
+
+
 class _Charging(_Part, frozen=True):
     critical_low_charging_level: _Amount = 0.0
     maximum_desired_charging_level: _Amount = 0.0
@@ -81,6 +85,7 @@ class Factsheet(_Part, frozen=True):
     protocol_features: _Features = _Features()
     type_specification: _Type = _Type()
     physical_parameters: _Body = _Body()
+    load_specification: _Loads = _Loads()
     vehicle_config: _Configuration = _Configuration()
 
     def most(self, array: str, otherwise: int) -> int:

@@ -5,6 +5,7 @@ their drops apart. If the layout or the factsheet would make two of them alike, 
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import product
 
 from skerry.floors.graph import Node
 from skerry.runtime.config_files import Vda5050
@@ -19,8 +20,9 @@ class LiftParameters:
     def __init__(self, config: Vda5050, sheet: Factsheet) -> None:
         self._config, self._sheet = config, sheet
 
-    def of(self, action: str, station: str, node: Node) -> dict[str, object]:
-        """`station` is as in a `Lift`. What marks a reject comes first, and nothing overrules it."""
+    def of(self, action: str, station: str, node: Node, position: int = 0) -> dict[str, object]:
+        """`station` and `position` are as in a `Lift`. What marks a reject comes first, and then the name of
+        the position. Nothing overrules those."""
         config, rejects = self._config, station == _REJECT
         layouts = next((dict(one.parameters) for one in node.actions if one.type == action), {})
         usual: dict[str, object] = {"stationType": config.station_type, "loadType": config.load_type}
@@ -32,9 +34,11 @@ class LiftParameters:
         if (listed := self._listed(action)) is not None:
             usual = {name: usual[key] for key in _DEVICE if key in usual for name in _DEVICE} | usual
             usual = {key: usual[key] for key in sorted(listed, key=listed.__getitem__) if key in usual}
-        marks = config.reject_parameters if rejects else {}
+        device = {self._device_key(action): config.load_positions[position]} if config.load_positions else {}
+        marks = {**(config.reject_parameters if rejects else {}), **device}
         given = {**marks, **config.action_parameters, **marks}
-        parameters = list({**given, **usual, **given}.items())
+        others = {*_DEVICE} - {*device} if device else ()
+        parameters = [(key, value) for key, value in {**given, **usual, **given}.items() if key not in others]
         return dict(parameters[: self._sheet.most("actions.actionsParameters", len(parameters))])
 
     def shortfalls(self, action: str, station: str, node: Node) -> Iterator[str]:
@@ -49,6 +53,10 @@ class LiftParameters:
         remedy = "set reject_parameters to what sends a parcel to the reject lane"
         if listed is not None and listed.keys().isdisjoint(marks):
             yield f"its drop takes no {' or '.join(marks)}: {remedy}"
+        for action, node in product(("pick", "drop") if self._config.load_positions else (), chutes[:1]):
+            key, its = self._device_key(action), self._listed(action)
+            if (its is not None and key not in its) or key not in self.of(action, _REJECT, node):
+                yield f"its {action} takes no {key}, so it can't be told a position: take out load_positions"
         drops: dict[object, Node] = {}
         for node in chutes:
             delivery, reject = self.of("drop", node.id, node), self.of("drop", _REJECT, node)
@@ -57,6 +65,12 @@ class LiftParameters:
             spot = (node.map_id, round(node.x, 2), round(node.y, 2), node.theta)
             if (other := drops.setdefault((spot, repr(sorted(delivery.items()))), node)) is not node:
                 yield f"its drops at {other.id} and {node.id} would be alike: no parameter differs"
+
+    def _device_key(self, action: str) -> str:
+        """The version's, unless the factsheet lists only the other."""
+        own, other = _DEVICE[::-1] if self._config.version == "3.0.1" else _DEVICE
+        listed = self._listed(action) or {}
+        return other if other in listed and own not in listed else own
 
     def _listed(self, action: str) -> dict[str, bool] | None:
         """Whether each parameter that the vehicle takes is optional. None if it takes any."""

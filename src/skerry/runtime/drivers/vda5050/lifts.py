@@ -28,6 +28,8 @@ the order. If the state on which a drop was ordered may have been old, a later o
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
 `load_sensor` vouches for it, its "empty" then proves no delivery until it has shown a load again.
+
+All of this is about the lift's own load position. The robot watches the others (`transfer/`).
 """
 
 from collections import deque
@@ -76,6 +78,7 @@ class _Attempt:
     lift: str
     action_id: str
     picks: bool
+    position: int | None  # None if an earlier incarnation has ordered it, and the deck's file doesn't tell
     stage: Stage
     since: float
     shown_before: str = ""  # the id of the order that the vehicle had
@@ -93,14 +96,16 @@ class _Attempt:
 
 
 class Lifts:
-    def __init__(self, memory: Disk, deck: Deck, polling: Polling, chart: Chart, *, has_sensor: bool) -> None:
+    def __init__(
+        self, memory: Disk, deck: Deck, polling: Polling, chart: Chart, *, has_sensor: bool, positions: int
+    ) -> None:
         """`deck` is as the robot has found it at its start."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
         self.was_a_pick = bool(deck.labels)
         self._memory, self._polling = memory, polling
         self._inherited = deck.lift
-        self._has_sensor = has_sensor
+        self._has_sensor, self._positions = has_sensor, positions
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
         self._attempt: _Attempt | None = None
@@ -161,20 +166,25 @@ class Lifts:
     def fumbled(self, state: State | None) -> str:
         """The latest lift, if it has ended unfinished with nothing aboard."""
         attempt = self._attempt
-        if attempt and attempt.stage in (Stage.FAILED, Stage.UPSET) and state and not state.loads:
-            return attempt.lift
+        if attempt and attempt.stage in (Stage.FAILED, Stage.UPSET) and state:
+            return "" if state.has_a_load_on(attempt.position) else attempt.lift
         return ""
 
     def begin_anew(self) -> None:
         self._doubts = 0
+
+    def on_disorder(self) -> None:
+        """Loads have been where no lift has put them. Once that is over, all that is aboard is in doubt."""
+        self._is_meddled_with, self._attempt = True, None
 
     def on_upset(self) -> None:
         self._is_upset = self._was_away = True
 
     def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
         self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
-        attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
-        attempt.had_a_load = lift.delivers and bool(state.loads)
+        attempt = _Attempt(lift.id, action_id, self.was_a_pick, lift.position, Stage.ORDERED, now)
+        attempt.shown_before = state.order_id
+        attempt.had_a_load = lift.delivers and bool(state.has_a_load_on(lift.position))
         attempt.is_load_undated = self._polling.made_at < self._polling.read_up_to
         self._attempt, attempt.ordered_at = attempt, now
 
@@ -186,9 +196,16 @@ class Lifts:
         named = {request.own_lift for request in state.own(Kind.STATE_REQUEST)} - {""}
         if echoes and len(named) == 1 and not state.order_id:
             self.latest, self._may_be_blind = named.pop(), False
-            self._attempt = self._attempt or _Attempt(self.latest, "", False, Stage.UPSET, now)
+            self._attempt = self._attempt or self._found("", False, Stage.UPSET, now)
         else:
             self.latest = unknown_lift()
+
+    def _found(self, action_id: str, picks: bool, stage: Stage, now: float) -> _Attempt:
+        """The latest lift, which an earlier incarnation has ordered."""
+        position = None if self._positions > 1 else 0
+        if self._inherited and self._inherited.id == self.latest:
+            position = self._inherited.position
+        return _Attempt(self.latest, action_id, picks, position, stage, now)
 
     def on_state(self, state: State, now: float) -> None:
         """It must be shown every state, since a vehicle may say FINISHED only once."""
@@ -204,9 +221,9 @@ class Lifts:
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
             self.latest = state.own_lift
             is_new = self._attempt is None or self._attempt.action_id != state.order_id
-            if is_new and state.own_kind in LIFTS:  # an earlier incarnation has ordered it
+            if is_new and state.own_kind in LIFTS:
                 self.was_a_pick = state.own_kind is Kind.PICK
-                self._attempt = _Attempt(self.latest, state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
+                self._attempt = self._found(state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
         self._note_actions(state, now)
         if attempt := self._attempt:
             attempt.was_pushed |= was_pushed
@@ -217,9 +234,10 @@ class Lifts:
                 attempt.stage, attempt.since = stage, now
                 self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
             is_unread = stage is Stage.ORDERED and state.order_id == attempt.shown_before != ""
-            attempt.is_load_undated &= not (state.loads and self._polling.made_at >= attempt.ordered_at)
+            loaded = state.has_a_load_on(attempt.position)
+            attempt.is_load_undated &= not (loaded and self._polling.made_at >= attempt.ordered_at)
             is_unproven = is_unread or attempt.is_load_undated
-            attempt.is_in_doubt |= is_unproven and attempt.had_a_load and not state.loads
+            attempt.is_in_doubt |= is_unproven and attempt.had_a_load and not loaded
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
 
@@ -230,8 +248,8 @@ class Lifts:
         is_done, stands = self.is_done(aim, state), cell == aim.cell and not state.driving
         attempt.stands_since = min(attempt.stands_since, self._polling.heard_at) if stands else inf
         if cell == aim.cell:
-            is_shown = state.loads and self._polling.made_at >= attempt.stands_since + SENSOR_LAG_S
-            attempt.is_displaced &= not is_shown
+            is_dated = self._polling.made_at >= attempt.stands_since + SENSOR_LAG_S
+            attempt.is_displaced &= not (is_dated and state.has_a_load_on(aim.position))
             is_left_aside = attempt.was_left_aside or (self._is_aside and is_done)
             attempt.is_in_doubt |= is_left_aside and not attempt.was_done
         else:
@@ -265,11 +283,11 @@ class Lifts:
     def is_done(self, lift: Lift, state: State) -> bool:
         """A sensor that is not trusted doesn't spare the vehicle its drop at a reject lane."""
         stage = self.stage_of(lift)
-        if state.loads is None:
+        if (loaded := state.has_a_load_on(lift.position)) is None:
             return stage is Stage.FINISHED
         is_spared = self._trusts_sensor and not lift.is_forced
         is_untried = not (is_spared or lift.delivers or stage in (Stage.FINISHED, Stage.GONE))
-        return bool(state.loads) if lift.action == "pick" else not (state.loads or is_untried)
+        return loaded if lift.action == "pick" else not (loaded or is_untried)
 
     def stage_of(self, lift: Lift) -> Stage | None:
         return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
@@ -310,7 +328,9 @@ class Lifts:
     def _doubt_of_an_empty_deck(self, aim: Aim, state: State) -> Verdict | None:
         """None if the vehicle doesn't say that it is empty, or if that can be weighed as usual."""
         lift = aim if isinstance(aim, Lift) else self._inherited
-        if state.loads != () or not lift or self.stage_of(lift) is Stage.FINISHED:
+        if not lift or state.has_a_load_on(lift.position) is not False:
+            return None
+        if self.stage_of(lift) is Stage.FINISHED:
             return None
         if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
             return None
@@ -329,10 +349,11 @@ class Lifts:
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
         """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""
         stage, is_late = attempt.stage, now >= attempt.since + SENSOR_LAG_S
+        loaded = state.has_a_load_on(attempt.position)
         if attempt.is_in_doubt:
             return Verdict.IN_DOUBT
         if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
-            if state.loads is not None and bool(state.loads) != attempt.picks:
+            if loaded is not None and loaded != attempt.picks:
                 return Verdict.CONTRADICTED if is_late else Verdict.WAIT
             attempt.is_sensed = True
         if state.loads is not None and self._polling.made_at < self._sensed_from:
@@ -340,7 +361,7 @@ class Lifts:
         has_failed_to_pick = stage is Stage.FAILED and attempt.picks  # perhaps with the parcel aboard
         if wanted is None:
             return Verdict.CLEAR
-        if stage is Stage.ORDERED and attempt.picks and state.loads:  # that load has come in some other way
+        if stage is Stage.ORDERED and attempt.picks and loaded:  # that load has come in some other way
             return Verdict.IN_DOUBT if is_late and attempt.shown_before else Verdict.WAIT
         if self.is_done(wanted, state):
             return Verdict.CLEAR
@@ -373,8 +394,10 @@ class Lifts:
     def _sense(self, attempt: _Attempt, state: State, now: float, *, is_upset: bool) -> None:
         """Compares `loads` with a lift that has ended. A restart of the vehicle ends a contradiction."""
         is_late, is_listed = now >= attempt.since + SENSOR_LAG_S, state.order_id == attempt.action_id
-        if state.loads is not None or self._has_sensor:
-            attempt.is_sensed = bool(state.loads) == attempt.picks
+        if attempt.position is None:
+            attempt.is_sensed = True
+        elif state.loads is not None or self._has_sensor:
+            attempt.is_sensed = bool(state.has_a_load_on(attempt.position)) == attempt.picks
             attempt.is_timed &= not is_upset
             is_proven = self._trusts_sensor or (attempt.picks and attempt.is_timed)
             self._set_trust(attempt.is_sensed and not is_late and is_proven)

@@ -57,6 +57,9 @@ def connect(
     if context.equipment.battery is None:
         why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
         log.warning("battery_unmanaged", extra={"why": why})
+    if (planned := context.positions_of(context.me)) != (named := len(config.load_positions) or 1):
+        why = f"site.toml gives this robot {planned} and its own file names {named}, so it uses the fewer"
+        log.warning("load_positions_differ", extra={"why": why})
     return MqttChassis(context, config, wake, memory, may_move=may_move)
 
 

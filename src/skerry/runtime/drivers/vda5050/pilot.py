@@ -24,6 +24,7 @@ from skerry.runtime.drivers.vda5050.headway import Headway
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
 from skerry.runtime.drivers.vda5050.lifts import Lifts, Stage, Verdict
 from skerry.runtime.drivers.vda5050.polling import Polling
+from skerry.runtime.drivers.vda5050.positions import Positions
 from skerry.runtime.drivers.vda5050.relay import Relay
 from skerry.runtime.drivers.vda5050.state import Connection, State, read_state
 from skerry.runtime.drivers.vda5050.supervisor import Supervisor
@@ -59,7 +60,11 @@ class Pilot:
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
         self._polling = Polling(writer)
-        self._lifts = Lifts(memory, deck, self._polling, self._chart, has_sensor=self._has_sensor)
+        names = config.load_positions
+        self._positions = Positions(names, unique_load_ids=config.unique_load_ids)
+        self._lifts = Lifts(
+            memory, deck, self._polling, self._chart, has_sensor=self._has_sensor, positions=len(names)
+        )
         self._charging = Charging(writer, config.empty_percent)
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
         self._headway = Headway()
@@ -199,6 +204,7 @@ class Pilot:
             return  # only its factsheet can show that such an id is this robot's
         if self._config.ignore_loads:
             state.loads = None
+        self._positions.place_loads(state)
         was_away = self._state is None or self._polling.is_silent(now)
         if state.takes_orders and (was_away or not (self._state and self._state.takes_orders)):
             self._supervisor.begin_anew()
@@ -232,6 +238,7 @@ class Pilot:
         chutes = [self._chart.stop_at(floor.cell_of(station)) for station in floor.eject_ids]
         relay = self._supervisor.relay
         obstacles = [*writer.obstacles(), *(unfitness(writer.sheet, relay.speeds, floor) if relay else ())]
+        obstacles += self._positions.obstacles(writer.sheet)
         return "; ".join(obstacles or islice(writer.parameters.confusions(chutes), 1))
 
     def _locate(self, state: State) -> Cell | None:
@@ -279,10 +286,18 @@ class Pilot:
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
         halted = not state.takes_orders or (self._headway.is_blocked and not (route or is_released))
+        if disorder := self._positions.disorder(state, aim):
+            self._lifts.on_disorder()
+            pose = self._unsettled(halted=True, stalled=True)
+            why = f"{disorder}: take that off, and check load_positions"
+            return pose and replace(pose, handled_elsewhere=True), Finding(VehicleFault.LOAD_SENSOR, why)
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
-            return self._unsettled(halted=True, stalled=True), finding
+            pose = self._unsettled(halted=True, stalled=True)
+            # The lift may have moved another position's load, whose task has to learn that.
+            shown = self._positions.sensed(state if verdict is Verdict.CONTRADICTED else None)
+            return pose and replace(pose, positions=shown), finding
         pose = self._unsettled(halted=halted)
         assert pose is not None
         if verdict is not Verdict.CLEAR:
@@ -298,7 +313,7 @@ class Pilot:
             else:
                 done = self._supervisor.steer(aim, route, cell, state, now)
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
-            pose = replace(self._with_its_load(pose, aim, state, now), presumed_empty=presumed_empty)
+            pose = self._with_its_load(pose, aim, state, now, presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
             sight = self._headway.sight(followed, state, self._polling.heard_at)
             pose = replace(pose, sight=sight, is_at_a_door=self._supervisor.is_at_a_door(state))
@@ -314,17 +329,23 @@ class Pilot:
         stalled |= self._headway.is_stalled
         last_lift = (self._state and self._state.own_lift) or self._lifts.latest
         pose = Pose(self._cell, False, halted or stalled, self._charging.charge, last_lift=last_lift)
-        pose = replace(pose, fumbled_lift=self._lifts.fumbled(self._state))
+        pose = replace(
+            pose, fumbled_lift=self._lifts.fumbled(self._state), positions=self._positions.sensed(None)
+        )
         return replace(
             pose, stalled=stalled, unique_load_id=self._config.unique_load_ids, load_lag_s=SENSOR_LAG_S
         )
 
-    def _with_its_load(self, pose: Pose, aim: Aim, state: State, now: float) -> Pose:
+    def _with_its_load(
+        self, pose: Pose, aim: Aim, state: State, now: float, *, presumed_empty: bool = False
+    ) -> Pose:
         has_forgotten = state.own_kind is None and state.loads is None
         failed = (a.own_lift for a in state.own(Kind.DROP) if a.action_status == "FAILED")
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
+            presumed_empty=presumed_empty,
+            positions=self._positions.sensed(state, presumed_empty=presumed_empty),
             load_lag_s=SENSOR_LAG_S + now - self._polling.read_up_to,
             may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
@@ -337,7 +358,7 @@ class Pilot:
     def _was_handled_elsewhere(self, lift: Lift, cell: Cell, state: State) -> bool:
         """A vehicle may leave the cell in the course of a lift, or be pushed clear after it."""
         if self._lifts.is_displaced(lift):
-            return not state.loads
+            return not state.has_a_load_on(lift.position)
         if cell == lift.cell or not self._lifts.is_done(lift, state):
             return False
         statuses = {one.action_status for one in state.own(Kind(lift.action)) if one.own_lift == lift.id}
@@ -348,6 +369,9 @@ class Pilot:
     def _what_stops_all_work(self, verdict: Verdict) -> Finding | None:
         if verdict is Verdict.CONTRADICTED:
             remedy = "look at its deck, and restart it. If it has no load sensor, set ignore_loads"
+            remedy += ". If it has used another position, check load_positions" * bool(
+                self._config.load_positions
+            )
             return Finding(
                 VehicleFault.LOAD_SENSOR, f"its loads don't show the lift that it has ended: {remedy}"
             )

@@ -66,6 +66,8 @@ class VehicleError(Struct, frozen=True, rename="camel"):
 
 class _Load(Struct, rename="camel"):
     load_id: str = ""
+    load_position: str = ""
+    position: int | None = None  # `positions.py` reads it from that name
 
 
 class State(Struct, rename="camel"):
@@ -114,6 +116,12 @@ class State(Struct, rename="camel"):
     @property
     def map_id(self) -> str:
         return self.agv_position.map_id if self.agv_position else ""
+
+    def has_a_load_on(self, position: int | None) -> bool | None:
+        """None if that can't be told. A load whose position is unknown may be on any."""
+        if self.loads is None or position is None:
+            return None
+        return any(load.position in (position, None) for load in self.loads)
 
     @property
     def actions(self) -> tuple[ActionState, ...]:

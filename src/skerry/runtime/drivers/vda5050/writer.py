@@ -104,7 +104,8 @@ class Writer:
     def lift(self, lift: Lift, action_id: str, node: Node) -> Body:
         blocking = _strictest(self.sheet.action(lift.action) or ActionEntry(lift.action))
         self.left_out.update(self.parameters.shortfalls(lift.action, lift.station, node))
-        return _action(lift.action, action_id, blocking, self.parameters.of(lift.action, lift.station, node))
+        parameters = self.parameters.of(lift.action, lift.station, node, lift.position)
+        return _action(lift.action, action_id, blocking, parameters)
 
     def plugging(self, kind: Kind, layouts: Action | None) -> Body:
         blocking = _strictest(self.sheet.action(kind) or ActionEntry(kind))
