@@ -1,9 +1,10 @@
 """What becomes of parcels while vehicles with scanners crawl."""
 
+from msgspec import UNSET
+
 from skerry.model.tasks import State
 from skerry_testbed.history import events
 from tests.grants.test_sites import publish, with_settings
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -23,14 +24,16 @@ def has_loaded(site):
     return bool(site.simulation.writer.history().of(events.Handover))
 
 
-@known_issue(2733, "a robot that is marked as switched off takes parcels, and crawls")
-def test_a_robot_that_is_started_while_marked_as_switched_off_holds_no_parcel_up():
+def test_a_robot_that_is_started_while_marked_as_switched_off_takes_no_parcel_until_that_is_undone():
     site, first = hall(30)
     site.crash(0, for_s=5)
-    publish(site, first, with_settings(first, switched_off=("robot-0",)))
+    marked = publish(site, first, with_settings(first, switched_off=("robot-0",)))
     site.run(10)
     site.save("parcel")
-    expect(site.run(90, lambda: site.has_ended("parcel"), step_s=5) or not has_loaded(site), "it crawls")
+    site.run(90)
+    assert not has_loaded(site)
+    publish(site, marked, with_settings(marked, switched_off=UNSET))
+    assert site.run(90, lambda: site.has_ended("parcel"), step_s=5) and has_loaded(site)
 
 
 def test_a_parcel_with_a_long_way_is_delivered_during_a_crawl():

@@ -118,7 +118,7 @@ def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
 
 
 def test_a_vehicle_that_runs_flat_brakes_to_a_stop():
-    simulation, vehicle = driving_alone("[battery]\nrun_s = 100\nstart = [0.025, 0.025]")
+    simulation, vehicle = driving_alone("[battery]\nrun_s = 100\nstart = [0.035, 0.035]")
     simulation.run(0)
     history = simulation.writer.history()
     (flat,), places = history.of(events.Flat), places_of(history)

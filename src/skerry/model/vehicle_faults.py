@@ -29,6 +29,7 @@ class VehicleFault(StrEnum):
     STAND_IN = "stand_in"
     BLOCKED = "blocked"
     ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
+    MARKED_OFF = "marked_off"
 
     @property
     def in_words(self) -> str:
@@ -60,4 +61,5 @@ _WORDS = {
     VehicleFault.STAND_IN: "is a stand-in on a site with real hardware: give it a real `[vehicle]`",
     VehicleFault.BLOCKED: "has a vehicle that is blocked by something in its protective field: clear its way",
     VehicleFault.ORDERED_TO_PAUSE: "is paused by an operator",
+    VehicleFault.MARKED_OFF: "runs, but is marked as switched off: run `skerry plan switched-off --undo` for it",
 }

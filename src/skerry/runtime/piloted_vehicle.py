@@ -42,7 +42,8 @@ class PilotedChassis:
         return min(self._chassis.speed_m_s, self.pilot.top_m_s)
 
     def fault(self) -> VehicleFault | None:
-        return self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
+        fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
+        return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 
     def on_plan(self, context: NodeContext) -> None:
         self._chassis.on_plan(context)
@@ -106,7 +107,13 @@ class PilotedVehicle(ChassisVehicle):
         assert isinstance(self._chassis, PilotedChassis)
         if (due := self._chassis.pilot.due) > now:  # or else the pilot was not asked, and will be
             self.due_at = min(self.due_at, due)
+        if states and self._chassis.pilot.is_marked_off:  # it delivers what it has, and takes no more
+            return [one if one.deck else replace(one, can_lift=False) for one in states]
         return states
+
+    def on_plan(self) -> None:
+        super().on_plan()
+        self._reported = ()  # the mark may have come or gone
 
 
 class BodilessVehicle(ChassisVehicle):
