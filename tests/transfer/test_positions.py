@@ -8,13 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.floors.floor import parse_floor
+from skerry.model.equipment import Equipment
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind
 from skerry.model.ports import UNKNOWN_PARCEL, Label, Transfer
 from skerry.runtime.drivers.bench_chassis import BenchChassis
 from skerry.transfer import ChassisVehicle, InterlockedChute
 from skerry.transfer.hardware import Lift, Sensed
-from skerry.transfer.interlock import Ask, Begun, Go, Ticket
+from skerry.transfer.interlock import Ask, Begun, Go, Resume, Ticket
+from skerry.transfer.withdrawal import PAUSE_S
 from tests.contexts import context_of
 from tests.runtime.transfer_site import Memory
 
@@ -85,9 +87,8 @@ class Rig:
         self.start()
 
     def _context(self, node):
-        return context_of(
-            node, FLOOR, HANDLING_S, b"key", self._random, float, Mock(), load_positions=self.planned
-        )
+        site = {"load_positions": self.planned, "equipment": Equipment(berths=2)}
+        return context_of(node, FLOOR, HANDLING_S, b"key", self._random, float, Mock(), **site)
 
     def start(self):
         dock = SimpleNamespace(send=lambda to, signal: self._on_the_way.append((to, signal)))
@@ -100,7 +101,7 @@ class Rig:
             self.chute.advance(self.now)
             while self._on_the_way:
                 to, signal = self._on_the_way.pop(0)
-                if port := self.vehicle if to == ROBOT else self.chute:
+                if port := {ROBOT: self.vehicle, EJECT: self.chute}.get(to):
                     port.on_signal(signal, self.now)
             for self.state in self.vehicle.step(self.now) if self.vehicle else ():  # noqa: B020
                 pass
@@ -215,6 +216,22 @@ def test_a_pick_that_is_left_in_doubt_costs_no_other_parcel():
     assert rig.begin_drop("A") and rig.is_delivered("A")
 
 
+@pytest.mark.parametrize(("has_left", "aboard"), [(False, ["A", ""]), (True, [""])])
+def test_a_late_pick_costs_the_others_only_if_its_parcel_may_lie_on_them(has_left, aboard):
+    """Its belt has several berths, and either withdraws the loading, or has seen a parcel leave."""
+    rig = Rig().pick("A")
+    assert rig.begin_pick("B", may_withdraw=True)
+    rig.run(0.2)
+    rig.body.make(rig.vehicle._file.deck.lift)
+    rig.body.on[1] = None if has_left else "B"
+    rig.now += PAUSE_S
+    rig.run(0.2)
+    end = rig.vehicle.end
+    end.answer(HOME, Resume(end.recheck.nonce, is_ordered=has_left, has_left=has_left))
+    rig.run(3)
+    assert list(rig.aboard.values()) == aboard
+
+
 def test_a_rejected_parcel_is_reported_with_its_own_loading():
     rig = Rig().pick("A", loading=1).pick("B", loading=2).drive_to(EJECT)
     rig.vehicle.reject("A")
@@ -241,6 +258,34 @@ def test_an_unexplained_change_puts_every_parcel_in_doubt(change, restarts):
     assert not (rig.begin_drop("A") and rig.is_delivered("A", within_s=5))
     rig.run(6)
     assert set(rig.aboard.values()) == {UNKNOWN_PARCEL.task} and not rig.body.in_the_chute
+
+
+def test_a_sensor_that_fails_on_the_way_puts_every_parcel_in_doubt():
+    rig = Rig().pick("A", "B")
+    rig.body.blind = [1]
+    rig.run(6)
+    assert set(rig.aboard.values()) == {UNKNOWN_PARCEL.task}
+
+
+def test_a_driver_that_no_longer_has_a_parcels_position_does_not_deliver_it():
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    assert rig.begin_drop("A") and rig.is_delivered("A")
+    rig.body.names_positions, rig.body.on[1] = False, None
+    rig.run(0.2)
+    assert not rig.begin_drop("B")
+
+
+@pytest.mark.parametrize("shows", ["nothing of its own position", "both positions empty"])
+def test_a_drop_counts_only_if_the_sensors_show_which_parcel_has_left(shows):
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    rig.body.wrong_position = 1
+    assert rig.begin_drop("A")
+    rig.body.make(rig.vehicle._file.deck.lift)
+    if shows == "both positions empty":
+        rig.body.on[0] = None
+    else:
+        rig.body.blind = [0]
+    assert not rig.is_delivered("A")
 
 
 def test_a_parcel_that_has_vanished_keeps_no_other_from_the_reject_lane():

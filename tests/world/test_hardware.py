@@ -1,8 +1,10 @@
 """An emulated chassis and conveyor, joined to the world as a driver joins them."""
 
+import pytest
+
 from skerry.model.node_names import Kind
 from skerry.model.ports import Label
-from skerry.transfer.hardware import Lift
+from skerry.transfer.hardware import Lift, Sensed
 from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedConveyor
 from skerry_testbed.world.hardware import Hardware, Sensors
 from skerry_testbed.world.physical_events import FaultChange, Loaded
@@ -15,9 +17,9 @@ PICK = Lift("1", "pick", 0, "induct-0", "A")
 
 
 class World:
-    def __init__(self):
+    def __init__(self, settings=""):
         self.facts, self.told, self.now, self.reports = [], [], 0.0, 0
-        self.physics = Physics(fleet_setup_of(["E.....S", "......."], "", [(0, 0)]), self.facts.append)
+        self.physics = Physics(fleet_setup_of(["E.....S", "......."], settings, [(0, 0)]), self.facts.append)
         self.hardware = Hardware(self.physics)
         self.chassis = EmulatedChassis(1.5, self._tell)
         self.belt = EmulatedConveyor(lambda call: self.hardware.serve(INDUCT, call, self.now))
@@ -39,6 +41,20 @@ class World:
                 pose = self.chassis.pursue(aim, self.now)
         self.now = until_s
         return pose
+
+
+@pytest.mark.parametrize(("wrong", "gone", "left"), [(None, 1, ["A", ""]), (0, 0, ["", "B"])])
+def test_each_position_is_lifted_and_sensed_by_itself(wrong, gone, left):
+    world = World("fleet.load_positions = 2")
+    world.belt.admit(second := Label("B", INDUCT, EJECT))
+    world.pursue(PICK, 3)
+    pick = Lift("2", "pick", 0, "induct-0", "B", position=1)
+    assert world.pursue(pick, 2.9).positions == (Sensed(True, "A", A), Sensed(False))
+    assert world.pursue(pick, 0.2).positions == (Sensed(True, "A", A), Sensed(True, "B", second))
+    world.physics.wrong_position = lambda robot, lift: wrong
+    pose = world.pursue(Lift("3", "drop", CHUTE, "eject-0", "B", position=1), 10)
+    assert pose.done and [one.load_id for one in pose.positions] == left
+    assert (world.facts[-1].position, world.facts[-1].label.task) == (gone, "AB"[gone])
 
 
 def test_a_chassis_is_told_each_aim_once_and_is_silent_while_it_stands():

@@ -205,10 +205,8 @@ class ChassisVehicle:
             if label is None or label == UNKNOWN_PARCEL or position.is_mistaken:
                 continue
             if self._barcodes.shows_another(position, sensor):
-                task, remedy = (
-                    label.task,
-                    "look for that parcel in a reject lane, and for its own on the belt",
-                )
+                task = label.task
+                remedy = "look for that parcel in a reject lane, and for its own on the belt"
                 self._context.recorder.event("wrong_parcel", task=task, load_id=sensor.load_id, remedy=remedy)
                 self._note_a_doubt(number, task, Evidence.MISTAKEN)
 
@@ -224,8 +222,8 @@ class ChassisVehicle:
     def _report(self, pose: Pose, now: float, *, is_first: bool) -> Sequence[VehicleState]:
         """Nothing, unless something has changed."""
         end, deck, goal = self.end, self._file.deck, self._goal
-        # One that is halted in a berth agrees to no loading, so it must not go on asking for a parcel.
         room = end.room
+        # One that is halted in a berth agrees to no loading, so it must not go on asking for a parcel.
         is_in_vain = pose.halted and room > 0 and self._is_at_a_belt(pose.cell)
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
@@ -364,7 +362,7 @@ class ChassisVehicle:
 
     def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
         """A drop needs none from a chute that is down, and a pick none if its load can't be another's."""
-        sensor = pose.sensor(lift.position)
+        sensor, has_others = pose.sensor(lift.position), self._file.deck.has_others(lift.position)
         if recheck.is_put_off:
             recheck.since = now if pose.halted else recheck.since
             if pose.done or not sensor.loaded or recheck.has_failed(now):
@@ -379,9 +377,7 @@ class ChassisVehicle:
         if goes_on:
             self.end.resume()
             self.due_at = now
-        elif (
-            pose.done and recheck.has_left and not sensor.loaded and self._file.deck.has_others(lift.position)
-        ):
+        elif pose.done and recheck.has_left and has_others and not sensor.loaded:
             self._distrust(pose)  # the parcel may lie on one of those
         elif pose.done and recheck.has_left and (sensor.loaded or deck_checks.may_have_made(lift, pose)):
             if pose.finished_picks is None and not sensor.loaded:  # a person may have it
@@ -389,7 +385,10 @@ class ChassisVehicle:
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(sensor.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")
-            self._file.note(deck_checks.undone(self._file.deck, lift, pose))
+            if has_others and sensor.loaded and lift.action == "pick":  # which explains that load
+                self._distrust(pose, only_the_lift=True)
+            else:
+                self._file.note(deck_checks.undone(self._file.deck, lift, pose))
 
     def _has_lost_its_belt(self, lift: Lift) -> bool:
         """Whether it is a pick at a station that has been removed. Another may stand on that cell by now."""
