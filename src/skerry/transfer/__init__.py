@@ -19,6 +19,7 @@ explains the design.
     vehicle_end    a vehicle's answers to the signals
     deck           what a vehicle carries, and which lifts it has made, in a file
     deck_checks    whether the chassis bears that file out
+    load_watch     notes in that file what the load sensors show
     vehicle        steers the chassis, and reports to the robot
 
 Like a node's logic it is pure: it is given the time and each signal, and never waits for an answer.

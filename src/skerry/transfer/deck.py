@@ -105,10 +105,11 @@ class Deck(Struct, frozen=True):
         return any(one.label or self.lift_at(n) for n, one in enumerate(self.positions) if n != number)
 
     def doubt_of(self, task: str) -> Evidence:
-        doubt = Evidence.NONE
+        """Only one position has any, since each pick of a task clears those of its earlier picks."""
         for one in self.positions:
-            doubt |= one.doubt_of(task)
-        return doubt
+            if one.doubt[0] == task:
+                return one.doubt[1]
+        return Evidence.NONE
 
     def without_doubt_of(self, task: str) -> "Deck":
         kept = (replace(one, doubt=_UNUSED.doubt) if one.doubt_of(task) else one for one in self.positions)

@@ -39,12 +39,13 @@ def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
 
 def room(deck: Deck, pose: Pose, planned: int) -> int:
     """How many more parcels the vehicle can take, if the pick under way goes well."""
+    if not pose.positions or is_blind(pose):
+        return 0 if deck.labels else 1
     aboard = [number for number, one in enumerate(deck.positions) if one.label]
-    usable = min(planned, len(pose.positions)) if pose.positions and not is_blind(pose) else 1
-    if aboard and (usable == 1 or deck.goes_by_order):
+    if aboard and deck.goes_by_order:
         return 0
     is_certain = all(deck.at(number).is_certain or deck.lift_at(number) for number in aboard)
-    return max(usable - len(aboard), 0) if is_certain else 0
+    return max(min(planned, len(pose.positions)) - len(aboard), 0) if is_certain else 0
 
 
 def is_blind(pose: Pose) -> bool:
@@ -101,15 +102,18 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift and pose.handled_elsewhere:
         return True
-    return any(_has_changed(deck, pose, number) for number in numbers(deck, pose) if not deck.lift_at(number))
+    for number in numbers(deck, pose):
+        if not deck.lift_at(number) and _has_changed(deck, pose, number):
+            return True
+    return False
 
 
 def _has_changed(deck: Deck, pose: Pose, number: int) -> bool:
     position, sensor = deck.at(number), pose.sensor(number)
-    if position.has_a_known_parcel and number >= len(pose.sensors):  # its driver no longer has that position
-        return True
-    if not is_missing(deck, pose, number):
-        return bool(sensor.loaded) and (position.label is None or _may_be_another(position, sensor))
+    if sensor.loaded:
+        return position.label is None or _may_be_another(position, sensor)
+    if position.label is None or not is_missing(deck, pose, number):
+        return False
     if sensor.loaded is False or deck.has_others(number):
         return position.was_missed
     return position.needs_showing and pose.done

@@ -5,7 +5,6 @@ At each step it gives the chassis its aim, which is the lift under way, or else 
 promised to hold still, or else the robot's goal. Then it brings the deck into line with what has come of it.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from math import inf
 
@@ -16,7 +15,6 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import (
     LIFT_PATIENCE_S,
-    UNKNOWN_PARCEL,
     Disk,
     Docking,
     Link,
@@ -27,10 +25,11 @@ from skerry.model.ports import (
 )
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
-from skerry.transfer.barcodes import BarcodeCheck, other_name
+from skerry.transfer.barcodes import other_name
 from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
+from skerry.transfer.load_watch import LoadWatch
 from skerry.transfer.paused_chassis import PausedChassis
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry.transfer.withdrawal import PAUSE_S, Recheck
@@ -38,7 +37,6 @@ from skerry.transfer.withdrawal import PAUSE_S, Recheck
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
 _LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
-_FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
 _NO_STATES: Sequence[VehicleState] = ()
 
 
@@ -72,9 +70,8 @@ class ChassisVehicle:
             is_trusted=trust_lifts or context.hardware.is_stand_in,
         )
         self._inherits_lift = self._file.deck.lift is not None
-        self._barcodes = BarcodeCheck()
+        self._watch = LoadWatch(context, self._file)
         self._first_heard_at, self._stepped_at = inf, -inf
-        self._missing_since = defaultdict[int, float](lambda: inf)  # by position: its parcel, by its sensor
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._unshown_s = 0.0  # and has then waited for a sensor that may lag
@@ -157,7 +154,8 @@ class ChassisVehicle:
         self.due_at, self._stepped_at, ask_at = inf, now, end.ask_to_resume()
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
-            self._watch_the_loads(pose, now)
+            due = self._watch.watch(pose, now, stands=pose.done or self._goal is None)
+            self.due_at = min(self.due_at, due)
             self._watch_the_pick(pose)
             end.note_whether_it_stands(pose)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
@@ -168,28 +166,6 @@ class ChassisVehicle:
         self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf, ask_at)
         return states
 
-    def _watch_the_loads(self, pose: Pose, now: float) -> None:
-        """Notes what the sensors show of the parcels. That stands until the next lift of each is ordered."""
-        deck = self._file.deck
-        for number, position in enumerate(deck.positions):
-            is_missing = deck_checks.is_missing(deck, pose, number)
-            since = self._missing_since[number] = min(self._missing_since[number], now) if is_missing else inf
-            sensor, lift = pose.sensor(number), deck.lift_at(number)
-            if now >= since + _FLICKER_S:
-                position = replace(position, was_missed=True)
-            elif not (sensor.loaded and position.label):
-                self.due_at = min(self.due_at, since + _FLICKER_S)
-            elif lift and lift.action == "pick":
-                position = replace(position, was_shown=True)
-            elif not (lift or position.needs_showing):
-                position = replace(position, was_shown=True, load_id=position.load_id or sensor.load_id)
-                stands = pose.done or self._goal is None
-                if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:
-                    position = replace(position, needs_showing=True)
-                    deck = replace(deck, cell=pose.cell)  # its arrival takes one write
-            deck = deck.with_position(number, position)
-        self._file.note(deck)
-
     def _watch_the_pick(self, pose: Pose) -> None:
         """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
         deck = self._file.deck
@@ -197,22 +173,6 @@ class ChassisVehicle:
             remedy = "look for the parcel on and beside the stand, which now stops"
             self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
             self._salvage(pose, only_the_lift=True)
-
-    def _check_the_barcodes(self, pose: Pose) -> None:
-        """The label stays on a wrong parcel, so that its chute tells the ledger, and turns the robot away."""
-        for number, position in enumerate(self._file.deck.positions):
-            label, sensor = position.label, pose.sensor(number)
-            if label is None or label == UNKNOWN_PARCEL or position.is_mistaken:
-                continue
-            if self._barcodes.shows_another(position, sensor):
-                task = label.task
-                remedy = "look for that parcel in a reject lane, and for its own on the belt"
-                self._context.recorder.event("wrong_parcel", task=task, load_id=sensor.load_id, remedy=remedy)
-                self._note_a_doubt(number, task, Evidence.MISTAKEN)
-
-    def _note_a_doubt(self, number: int, task: str, doubt: Evidence) -> None:
-        deck = self._file.deck
-        self._file.note(deck.with_position(number, deck.at(number).with_doubt(task, doubt)))
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
@@ -244,14 +204,14 @@ class ChassisVehicle:
             deck = self._file.deck = replace(deck, cell=pose.cell)
         self._file.note(replace(deck, cell=pose.cell, dropped=dropped))
         loads = self._loads(pose)
-        first = next((one for one in loads if one.is_lifted), loads[0] if loads else None)
+        lifted = deck.lift and deck.at(deck.lift.position).label
         last_loading = deck.at(deck.last_position).loading
         state = VehicleState(
             cell=pose.cell,
             goal=goal,
             to_go_m=(pose.to_go_m or 0.0) if is_routed else self._distance_m(pose.cell),
             speed_m_s=self._chassis.speed_m_s,
-            deck=first.label if first else None,
+            deck=lifted or (loads[0].label if loads else None),
             handling=deck.lift is not None,
             halted=pose.halted,
             rejected=deck.rejected,
@@ -328,7 +288,7 @@ class ChassisVehicle:
         self._file.last_lift = pose.last_lift
         self._first_heard_at = min(self._first_heard_at, now)
         if not is_first:  # the file has yet to be checked
-            self._check_the_barcodes(pose)
+            self._watch.check_the_barcodes(pose)
             deck = self._file.deck
         if lift != self._tried:
             self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
@@ -381,7 +341,7 @@ class ChassisVehicle:
             self._distrust(pose)  # the parcel may lie on one of those
         elif pose.done and recheck.has_left and (sensor.loaded or deck_checks.may_have_made(lift, pose)):
             if pose.finished_picks is None and not sensor.loaded:  # a person may have it
-                self._note_a_doubt(lift.position, lift.task, Evidence.UNVOUCHED)
+                self._watch.note_a_doubt(lift.position, lift.task, Evidence.UNVOUCHED)
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(sensor.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")

@@ -199,10 +199,10 @@ class VehicleEnd:
     def evidence(self, task: str, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost a parcel is not trusted."""
         deck, pose = self._file.deck, self.pose
+        if loaded and not self._context.hardware.is_stand_in:
+            return deck.doubt_of(task) | Evidence.SEEN
         has_lost_one = pose and any(is_missing(deck, pose, number) for number in range(len(deck.positions)))
-        word = Evidence.UNVOUCHED if has_lost_one else self._bare_word
-        is_seen = loaded and not self._context.hardware.is_stand_in
-        return deck.doubt_of(task) | (Evidence.SEEN if is_seen else word)
+        return deck.doubt_of(task) | (Evidence.UNVOUCHED if has_lost_one else self._bare_word)
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:

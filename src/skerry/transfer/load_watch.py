@@ -1,0 +1,69 @@
+"""Notes in the deck's file what the load sensors show of each parcel. That stands until its next lift."""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.model.evidence import Evidence
+from skerry.model.ports import NodeContext
+from skerry.transfer.barcodes import BarcodeCheck
+from skerry.transfer.deck import DeckFile
+from skerry.transfer.deck_checks import is_missing
+from skerry.transfer.hardware import Pose
+
+_FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
+
+
+class LoadWatch:
+    def __init__(self, context: NodeContext, file: DeckFile) -> None:
+        self._context = context
+        self._file = file
+        self._barcodes = BarcodeCheck()
+        self._missed_at: dict[
+            int, float
+        ] = {}  # by position: when a parcel that is missing now counts as gone
+
+    def watch(self, pose: Pose, now: float, *, stands: bool) -> float:
+        """Says when it is to be called again."""
+        deck, due = self._file.deck, inf
+        was_missed_at, self._missed_at = self._missed_at, {}
+        for number, position in enumerate(deck.positions):
+            if position.label is None:
+                continue
+            sensor, lift = pose.sensor(number), deck.lift_at(number)
+            if not sensor.loaded:
+                if not is_missing(deck, pose, number):
+                    continue
+                self._missed_at[number] = missed_at = was_missed_at.get(number, now + _FLICKER_S)
+                if now < missed_at:
+                    due = min(due, missed_at)
+                    continue
+                position = replace(position, was_missed=True)
+            elif lift and lift.action == "pick":
+                position = replace(position, was_shown=True)
+            elif not (lift or position.needs_showing):
+                position = replace(position, was_shown=True, load_id=position.load_id or sensor.load_id)
+                if stands and self._context.station_at(pose.cell) in self._context.floor.eject_ids:
+                    position = replace(position, needs_showing=True)
+                    deck = replace(deck, cell=pose.cell)  # its arrival takes one write
+            deck = deck.with_position(number, position)
+        if deck is not self._file.deck:
+            self._file.note(deck)
+        return due
+
+    def check_the_barcodes(self, pose: Pose) -> None:
+        """The label stays on a wrong parcel, so that its chute tells the ledger, and turns the robot away."""
+        for number, position in enumerate(self._file.deck.positions):
+            label, sensor = position.label, pose.sensor(number)
+            if not (label and label.task and sensor.load_id) or position.is_mistaken:
+                continue
+            if self._barcodes.shows_another(position, sensor):
+                remedy = "look for that parcel in a reject lane, and for its own on the belt"
+                self._context.recorder.event(
+                    "wrong_parcel", task=label.task, load_id=sensor.load_id, remedy=remedy
+                )
+                self.note_a_doubt(number, label.task, Evidence.MISTAKEN)
+
+    def note_a_doubt(self, number: int, task: str, doubt: Evidence) -> None:
+        deck = self._file.deck
+        self._file.note(deck.with_position(number, deck.at(number).with_doubt(task, doubt)))
