@@ -28,3 +28,8 @@ Longer fixed times were tried on that test's site, for 120 s each. Neither was k
 
 The second would pass the test, but it only moves the limit, and leaves 0.2 s of a hold. The third makes a vehicle stand for 9 s after each unused hold on every site, and `QUIET_S`, on which a withdrawal's safety rests, would have to grow by 12 s.
 A fix should have the two ends agree on these times for each transfer, from the round trip that `dock_delays.py` measures.
+
+## Why it stays
+The limit can be moved, but not removed. A belt may withdraw a loading only because it knows the longest time after which an unheard vehicle could still begin its pick, and that time is made of the ticket's life and the hold's.
+Times that the two ends agree on would each need a bound too, and would have to be in the belt's file, since a restarted station must wait as long. That is a second rule for the safety of every withdrawal, for the sake of a link that spans a few centimetres and takes two seconds.
+Such a link loses no parcel, and `skerry status` names it from 1 s on.
