@@ -1,4 +1,4 @@
-# 1745. A fork that makes its drop unheard counts as pushed (open)
+# 1745. A fork that makes its drop unheard counts as pushed (nobody can know)
 
 ## How it showed
 The last tester restarted the broker while a vehicle drove 1.2 m off its node in a drop. The parcel ended `unconfirmed` in its chute.
@@ -17,7 +17,7 @@ None is possible from the vehicle's states, since these two histories look alike
 The next state is the same in both. It has no trace of an emergency stop that is over. So the task ends `unconfirmed`, which is true in both. A sensor at the chute tells them apart.
 
 ## Test
-`test_a_fork_that_makes_its_drop_unheard_has_delivered` is expected to fail. `test_but_one_that_was_pushed_unheard_says_the_same_and_has_not` plays both histories, and compares their states but for ids.
+`test_a_fork_that_drops_unheard_looks_like_one_that_was_pushed` plays both histories, and compares their states but for ids.
 
 ## Cost
 None, as nothing has changed.

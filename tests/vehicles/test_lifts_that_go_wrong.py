@@ -8,7 +8,6 @@ from math import inf
 import pytest
 
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import site_with
 from tests.vehicles.test_stale_loads import IsSlowToMissItsLoad
@@ -167,19 +166,29 @@ def test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop(monkeypa
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(1928, "its own move looks like a push")
+def without_ids(state):
+    return re.sub(r'"(order|action)Id": ".*?"', "", json.dumps(state | {"headerId": 0}))
+
+
 @pytest.mark.parametrize("is_cut", [False, True])
-def test_so_does_one_that_has_moved_on_by_the_time_it_tells_of_its_release(monkeypatch, is_cut):
-    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
-    site.run(200, lambda: drop_is("running", site))
-    agv = site.agv
-    agv.is_stopped = True
-    site.run(5)
-    if is_cut:
-        site.cut_the_link()
-    agv.is_stopped, agv.lift = False, (agv.lift[0], site.now + 2)
-    agv.at += 0.6 * (4 - agv.at) / abs(4 - agv.at)
-    expect(site.follow("P", for_s=100) == ["delivered"], "it is given up")
+def test_a_fork_that_moves_on_before_it_tells_of_its_release_looks_pushed(monkeypatch, is_cut):
+    """Bug 1928. Only the first has delivered, so the answer has to be true of both."""
+    said = []
+    for is_pushed in (False, True):
+        site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+        site.run(200, partial(drop_is, "running", site))
+        agv = site.agv
+        agv.is_stopped = True
+        site.run(5)
+        if is_cut:
+            site.cut_the_link()
+        agv.at += 0.6 * (4 - agv.at) / abs(4 - agv.at)
+        if is_pushed:
+            agv.chute_at, site.places["P"] = inf, "floor"
+        agv.is_stopped, agv.lift = False, (agv.lift[0], site.now + 2)
+        said.append(without_ids(agv.state()))
+        assert site.follow("P", for_s=500) == ["unconfirmed"]
+    assert said[0] == said[1]
 
 
 def test_a_push_counts_though_only_the_state_of_the_release_shows_it(monkeypatch):
@@ -195,20 +204,8 @@ def test_a_push_counts_though_only_the_state_of_the_release_shows_it(monkeypatch
     assert site.ask(HOME, "read", HOME, "P").status.state.value != "delivered"
 
 
-@known_issue(1745, "its own move counts as a push")
-def test_a_fork_that_makes_its_drop_unheard_has_delivered(monkeypatch):
-    site = site_with(monkeypatch, having(settings=WITH_SENSOR), "P")
-    site.run(200, lambda: drop_is("running", site))
-    site.cut_the_link()
-    site.run(2)
-    assert site.places["P"] == "eject-0"
-    site.agv.at += 1.2 * (4 - site.agv.at) / abs(4 - site.agv.at)
-    outcome = site.follow("P", for_s=500)
-    expect(outcome == ["delivered"], outcome)
-
-
-def test_but_one_that_was_pushed_unheard_says_the_same_and_has_not(monkeypatch):
-    """No fix of bug 1745 may deliver this parcel."""
+def test_a_fork_that_drops_unheard_looks_like_one_that_was_pushed(monkeypatch):
+    """Bug 1745. Only the first has delivered, so the answer has to be true of both."""
     said = []
     for is_pushed in (False, True):
         site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
@@ -222,6 +219,6 @@ def test_but_one_that_was_pushed_unheard_says_the_same_and_has_not(monkeypatch):
         agv.is_stopped, agv.at = False, aside
         site.run(1)
         assert (site.places["P"] == "eject-0") != is_pushed
-        said.append(re.sub(r'"(order|action)Id": ".*?"', "", json.dumps(agv.state() | {"headerId": 0})))
+        said.append(without_ids(agv.state()))
+        assert site.follow("P", for_s=500) == ["unconfirmed"]
     assert said[0] == said[1]
-    assert site.follow("P", for_s=500) == ["unconfirmed"]
