@@ -25,7 +25,7 @@ The plain rule is that any unexplained change sends everything to a reject lane,
 Then only that position is given up. The exception is a pick whose parcel has left the belt and is not on its position.
 
 ## What failed
-The world was made to drop from wrong positions in about 25 fuzz seeds. No task read `delivered` falsely, but the first version had three other faults.
+The world was made to drop from wrong positions in about 25 fuzz seeds. That showed three faults of the first version.
 
 | fault | cause | fix |
 | --- | --- | --- |
@@ -40,6 +40,6 @@ A step of `ChassisVehicle` for a moving vehicle with one position took 5.0 to 5.
 Without generators on that path, and with an early answer for one position, it takes 5.8 to 6.2 µs and 9.0 to 9.7 µs. Those figures include the check for an operator's pause, which came at the same time.
 
 ## The fuzzer
-The seeds from 2,000,000,000 borrow the case and the faults of 17 kinds of seed in turn, so no older seed has changed.
+The seeds from 2,000,000,000 borrow the case and the faults of the other kinds of seed in turn, so no older seed has changed.
 A seed cost 10 s at first, mostly for the ledgers of up to seven belts, over which the parcels were also spread thin. Nine in ten now choose the site with the fewest belts among five, and cost about 5 s.
 Seven in ten load a further parcel onto some robot.

@@ -158,6 +158,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
 - [2640](2640-numbered-loadings.md) Numbered loadings, and one way back.
 - [2641](2641-one-table-for-transfers.md) One table for transfers, and the special cases that had to stay.
+- [2800](2800-several-load-positions.md) Several load positions on a vehicle, and a drop from the wrong one.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [270](270-zones.md) Zones, and what spreading a ledger costs.
 - [271](271-mirrors-without-belts.md) Mirrors without belts.

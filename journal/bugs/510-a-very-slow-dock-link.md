@@ -31,5 +31,5 @@ A fix should have the two ends agree on these times for each transfer, from the 
 
 ## Why it stays
 The limit can be moved, but not removed. A belt may withdraw a loading only because it knows the longest time after which an unheard vehicle could still begin its pick, and that time is made of the ticket's life and the hold's.
-Times that the two ends agree on would each need a bound too, and would have to be in the belt's file, since a restarted station must wait as long. That is a second rule for the safety of every withdrawal, for the sake of a link that spans a few centimetres and takes two seconds.
+Times that the two ends agree on would each need a bound too, and would have to be in the belt's file, since a restarted station must wait as long. That is a second rule for the safety of every withdrawal, for the sake of a link that is broken anyway.
 Such a link loses no parcel, and `skerry status` names it from 1 s on.
