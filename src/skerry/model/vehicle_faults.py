@@ -61,5 +61,5 @@ _WORDS = {
     VehicleFault.STAND_IN: "is a stand-in on a site with real hardware: give it a real `[vehicle]`",
     VehicleFault.BLOCKED: "has a vehicle that is blocked by something in its protective field: clear its way",
     VehicleFault.ORDERED_TO_PAUSE: "is paused by an operator",
-    VehicleFault.MARKED_OFF: "runs, but is marked as switched off: run `skerry plan switched-off --undo` for it",
+    VehicleFault.MARKED_OFF: "runs, but is marked as switched off: use `skerry plan switched-off --undo`",
 }
