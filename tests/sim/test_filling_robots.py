@@ -4,8 +4,10 @@ import pytest
 
 from skerry.model.node_names import Kind
 from skerry.model.tasks import State, StatusCode, TaskRequest
+from skerry_testbed.checker import judge
 from skerry_testbed.history import events
 from skerry_testbed.sim.fleet import ConfigOverrides
+from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
@@ -190,3 +192,14 @@ def test_a_station_that_restarts_in_a_dwell_sends_the_robot_off():
     site.load(a=[EAST])
     site.crash(HOME, for_s=0.5)
     assert dwell_s(site) < 6
+
+
+def test_the_checker_notices_a_drop_from_the_wrong_position_and_no_client_is_told_of_a_delivery():
+    site = Site()
+    for at_s, barcode in enumerate("ab", 4):
+        site.simulation.client.add(Arrival(at_s, barcode, HOME, EAST, 1800.0))
+    site.physics.wrong_position = lambda robot, lift: 1 if lift.delivers else None
+    site.run(60)
+    assert site.drops()[0] == ("b", EAST) and site.status("a").state is not State.DELIVERED
+    violations = judge(site.simulation.writer.history()).violations
+    assert (8, "wrong position", "b") in {(one.promise, one.clause, one.task) for one in violations}
