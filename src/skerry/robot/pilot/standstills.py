@@ -3,6 +3,9 @@
 A vehicle can change its route only on a cell's middle. So one that is barred between two cells backs up,
 which also takes its nose out of a lane that it was crossing. Its waits are drawn at random, so that two
 vehicles don't mirror each other for ever.
+
+On tracks, two that hear nothing of each other may back onto cells on which they still bar each other. So one
+that has to back up *again* goes on until it bars no other track, and waits for longer each time.
 """
 
 from math import inf
@@ -12,14 +15,18 @@ from skerry.model.orders import Progress
 from skerry.model.ports import NodeContext
 from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
+from skerry.robot.pilot.clearance import clearance_of
 from skerry.robot.pilot.passages import Passages
 
 _RETRY_S = 1.0  # for an order that the vehicle has lost
 _BARRED_S = 0.8  # on a middle, until the navigator is told
 _BACKS_AFTER_S, _GIVES_WAY_AFTER_S = 2.5, 0.6  # barred between two cells
 _BACKS_FOR_S = 6.0  # barred in reverse, until it tries forwards again
+_BACKS_ON_TRACKS_S = 20.0  # in its place, since the queue behind it has to back up first
 _YIELDS_S = 2.0  # after it has backed up
-_PATIENCE = 0.8, 1.3  # a factor of those four
+_PATIENCE = 0.8, 1.3  # a factor of those five
+_AGAIN_WITHIN_S = 75.0
+_A_REPEAT_S, _LONGEST_YIELD_S = 8.0, 30.0  # at most so much is added to its wait
 _MAKES_ROOM_AFTER_S = 2.0, 10.0
 _REMEMBERED_S = 5.0  # a cell before which it was barred
 
@@ -40,6 +47,7 @@ class Standstills:
         self._makes_room_at = inf
         self._closes_up = False  # once the vehicle has cancelled its order
         self._patience = 1.0
+        self._repeats, self._backed_at = 0, -inf  # of backing up, on tracks
 
     def on_progress(self, before: Progress | None, progress: Progress) -> None:
         now = self._alarm.now
@@ -100,9 +108,12 @@ class Standstills:
         behind, ahead = base.ends_of_its_step(cell, progress)
         if behind == ahead and self.backs and base.way[1:2] == [cell]:  # it is to make room
             behind = base.way[0]
+        elif behind == ahead and self.backs and self._repeats and clearance_of(base.limits).is_tight(cell):
+            if (further := base.cell_behind(cell, progress)) is not None:
+                base.way, behind = [further, *base.onward_from(cell)], further
         if behind == ahead:
             if self.backs:
-                self.backs, self._yields_until = False, self._alarm.now + _YIELDS_S * self._patience
+                self._let_the_other_go(cell)
             if base.way[0] != cell:
                 base.way = base.onward_from(cell)
             return
@@ -119,6 +130,14 @@ class Standstills:
             base.way = [behind, *base.onward_from(ahead)]
             self._passages.release()
 
+    def _let_the_other_go(self, cell: Cell) -> None:
+        now = self._alarm.now
+        self.backs, self._yields_until = False, now + _YIELDS_S * self._patience
+        if self._repeats:
+            longer_s = self._context.random.uniform(0, min(_LONGEST_YIELD_S, _A_REPEAT_S * self._repeats))
+            self._yields_until += longer_s
+            self.barred_before = dict.fromkeys(self._base.onward_from(cell)[1:2], now + longer_s)
+
     def _on_barred(self, cell: Cell, progress: Progress) -> None:
         base, alarm = self._base, self._alarm
         since = self.barred_since if progress.field_violated else max(self.barred_since, self._restarts_at)
@@ -127,7 +146,8 @@ class Standstills:
             if alarm.is_past(since + _BARRED_S):
                 self._on_held_up(cell, progress)
         elif self.backs:
-            if alarm.is_past(since + _BACKS_FOR_S * self._patience):
+            backs_for_s = _BACKS_ON_TRACKS_S if base.limits.floor.tracks else _BACKS_FOR_S
+            if alarm.is_past(since + backs_for_s * self._patience):
                 self.cancel()
                 self.barred_before[behind] = alarm.now
         elif base.can_back_up(behind, progress):
@@ -161,4 +181,6 @@ class Standstills:
     def _back_away_from(self, cell: Cell) -> None:
         self.cancel()
         self.backs, self.barred_before = True, {cell: self._alarm.now}
+        is_again = self._base.limits.floor.tracks and self._alarm.now < self._backed_at + _AGAIN_WITHIN_S
+        self._repeats, self._backed_at = self._repeats + 1 if is_again else 0, self._alarm.now
         self._context.recorder.count("robot_backed_up")
