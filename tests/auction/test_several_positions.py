@@ -40,6 +40,26 @@ def test_a_robot_keeps_its_next_claim_for_as_long_as_it_stays_in_the_berth(stay,
     assert rig.view(INDUCT) == {"a": claimant}
 
 
+def test_a_parcel_that_comes_during_a_pick_is_tied_to_the_robot_that_has_room_for_it():
+    rig = with_positions(hall(0, 5, halted=False, far_choices=1, choices=1), {0: 2})
+    rig.run(3)
+    station = rig.members[INDUCT]
+    rig.offer("first")
+    assert station.participant.award([0], station.now) == ("first", 0)
+    station.participant.close("first", station.now)
+    assert listed_with(rig, "a", "b") == {"a": 0, "b": 1}
+
+
+def test_a_robot_that_overtakes_another_is_given_a_parcel_for_each_position():
+    rig = with_positions(hall(4, 9, halted=False, far_choices=1, choices=1), {0: 2, 1: 2})
+    rig.run(1)
+    rig.offer("a", "b")
+    rig.run(0.5)
+    rig.place(1, 0, halted=False)
+    rig.run(3.5)
+    assert rig.view(INDUCT) == {"a": 1, "b": 1}
+
+
 def sizes_of(positions):
     rig = Rig()
     rig.robots |= set(range(10))

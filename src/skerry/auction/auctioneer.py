@@ -232,7 +232,7 @@ class DefaultAuctioneer:
         if task not in self._slots.listed:
             self._name_unlisted_winner(task, parcel, robot)
         if moved:
-            self._bids.pass_on(moved, self._demand.inbound(logical_now_s), logical_now_s)
+            self._bids.pass_on(moved, self._demand.bidders(logical_now_s), logical_now_s)
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
@@ -318,7 +318,7 @@ class DefaultAuctioneer:
             self._adviser.advise(logical_now_s)
         if self._parcels and now >= self._reorder_at and self._bids.may_reorder(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
-            self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)
+            self._bids.reorder(self._demand.bidders(logical_now_s), logical_now_s)
 
     def _has_room_again(self, now: float, logical_now_s: float) -> bool:
         if not self._held_back or now < self._readmit_at:
@@ -359,7 +359,7 @@ class DefaultAuctioneer:
             else:
                 unlisted.append((task, parcel))
         if unlisted:
-            self._bids.collect(self._demand.inbound(logical_now_s), logical_now_s)
+            self._bids.collect(self._demand.bidders(logical_now_s), logical_now_s)
         free = self._slots.free()
         for task, parcel in unlisted:
             if parcel.awarded is None and not self._admits(parcel.requires, logical_now_s):
@@ -381,7 +381,7 @@ class DefaultAuctioneer:
 
     def _relist(self, task: str, listed: Claim, now: float) -> None:
         listed, logical_now_s = self._put_up(task, listed, now), self._gossip.clock.at(now)
-        self._bids.collect(self._demand.inbound(logical_now_s), logical_now_s)
+        self._bids.collect(self._demand.bidders(logical_now_s), logical_now_s)
         self._bids.tie(listed, logical_now_s)
 
     def _put_up(self, task: str, slot: Claim, now: float) -> Claim:

@@ -12,7 +12,7 @@ So it keeps the claims of the robots that are about to arrive in their order of 
 together may leave in any order (`pickup_order`), so there a robot that overtakes another changes no name.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import reduce
 from typing import NamedTuple
 
@@ -67,6 +67,7 @@ class BidsAhead:
         self._publisher = publisher
         self._config = config
         self._open: dict[NodeId, Bid] = {}
+        self._intents: dict[NodeId, RobotIntent] = {}  # from which those come
         self._to_pass_on: list[Claim] = []
 
     def collect(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
@@ -75,6 +76,7 @@ class BidsAhead:
         for claim in self._parcels():
             held.setdefault(claim.robot, []).append(claim)
         bids = (self._next_bid(intent, held.get(intent.robot, ()), logical_now_s) for intent in inbound)
+        self._intents = {intent.robot: intent for intent in inbound}
         self._open = {bid.robot: bid for bid in bids if bid}
 
     def best(self, requires: int) -> Bid | None:
@@ -87,7 +89,7 @@ class BidsAhead:
         self._enter(parcel, bid, logical_now_s)
         held = [claim for claim in self._parcels() if claim.robot == bid.robot]
         del self._open[bid.robot]
-        if following := self._next_bid(self._adverts.intents[bid.robot], held, logical_now_s):
+        if following := self._next_bid(self._intents[bid.robot], held, logical_now_s):
             self._open[bid.robot] = following
 
     def may_reorder(self, logical_now_s: float) -> bool:
@@ -107,9 +109,11 @@ class BidsAhead:
             and (bid := self._bid(intent, (), logical_now_s))
         ]
         parcels = [claim for claim in self._parcels() if claim.round < LAST_COUNT]  # those not awarded
-        behind, moved = {bid.robot for bid in arriving}, []
-        for bid in sorted(arriving, reverse=True)[: self._context.equipment.berths + 1]:
-            behind.remove(bid.robot)
+        behind, moved, given = {bid.robot for bid in arriving}, [], set[bytes]()
+        rooms = {one.robot: max(1, min(one.bids, self._context.positions_of(one.robot))) for one in inbound}
+        soonest = sorted(arriving, reverse=True)[: self._context.equipment.berths + 1]
+        for bid in [one for one in soonest for _ in range(rooms[one.robot])]:
+            behind.discard(bid.robot)
             if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
                 continue
             if any(claim.requires for claim in self.first_claim(bid.robot)):
@@ -123,13 +127,15 @@ class BidsAhead:
             if claim.robot != bid.robot:
                 if self._is_held_down(claim, logical_now_s):
                     break
-                moved += self.first_claim(bid.robot)
+                moved += self.first_claim(bid.robot, but=given)
                 self._enter(claim, bid, logical_now_s)
+            given.add(claim.key)
         self.pass_on(moved, inbound, logical_now_s)
 
-    def first_claim(self, robot: NodeId) -> list[Claim]:
-        """The robot's soonest claim at this station, if it has any."""
-        return sorted((c for c in self._parcels() if c.robot == robot), key=lambda c: c.bid_key)[-1:]
+    def first_claim(self, robot: NodeId, but: Container[bytes] = ()) -> list[Claim]:
+        """The robot's soonest claim at this station, if it has any besides those with these keys."""
+        claims = (claim for claim in self._parcels() if claim.robot == robot and claim.key not in but)
+        return sorted(claims, key=lambda claim: claim.bid_key)[-1:]
 
     def pass_on(self, claims: Sequence[Claim], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal and a
@@ -174,9 +180,10 @@ class BidsAhead:
             return None
         remaining_s = intent.remaining_s(logical_now_s)
         cost_s = max(HELD_UP_S if context.equipment.is_solid and not halted else 0.0, remaining_s)
-        if earlier:
-            dock, positions = context.floor.cell_of(context.me), context.positions_of(intent.robot)
-            at_dock = Trips(context, dock, cost_s, intent.speed_m_s, positions)
+        if 0 < len(earlier) < (positions := context.positions_of(intent.robot)):
+            cost_s = max(cost_s, max(0.0, remaining_s) + len(earlier) * context.handling_s)
+        elif earlier:
+            at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s, positions)
             cost_s = reduce(Trips.after, earlier, at_dock).cost_s(context.me)
         precedence = _IN_THE_BAY - intent.place if intent.place else -remaining_s
         return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), precedence, intent.robot, expiry)

@@ -107,6 +107,16 @@ class DemandAdvertiser:
         intents = (self._adverts.intents[robot] for _, robot in self._adverts.line(self._me, logical_now_s))
         return [i for i in intents if i.arrival_s > self._served_s.get(i.robot, -math.inf) + RENEW_S]
 
+    def bidders(self, logical_now_s: float) -> list[RobotIntent]:
+        """The same, after any robot that is being loaded and has room. Its intent stands for that room."""
+        rooms, intents = self.loads.rooms(logical_now_s), self._adverts.inbound(self._me)
+        staying = [
+            intent._replace(arrival_s=min(intent.arrival_s, intent.stamp_s), bids=room, place=1)
+            for robot, room in rooms.items()
+            if (intent := intents.get(robot))
+        ]
+        return staying + [intent for intent in self.inbound(logical_now_s) if intent.robot not in rooms]
+
     def is_due(self, logical_now_s: float) -> bool:
         """A parcel that takes one of the last robots at the dock is told at once, to call the reserve."""
         last = self._last

@@ -46,8 +46,11 @@ class LoadSizes:
             self._loads[robot] = _Load(before.room - 1, now_s)
             self._loads = dict(list(self._loads.items())[-self._context.equipment.berths :])
 
-    def robots_for(self, parcels: int, now_s: float) -> int:
-        """For so many waiting parcels, besides the robots that are being loaded."""
+    def rooms(self, now_s: float) -> dict[NodeId, int]:
+        """The robots that are being loaded, and how many more each could take."""
         since_s = now_s - self._context.handling_s - _NEXT_PICK_S
-        room = sum(load.room for load in self._loads.values() if load.picked_s > since_s)
-        return ceil(max(0, parcels - room) / self.full - _ROUNDING)
+        return {robot: load.room for robot, load in self._loads.items() if load.picked_s > since_s}
+
+    def robots_for(self, parcels: int, now_s: float) -> int:
+        """For so many waiting parcels, besides those robots."""
+        return ceil(max(0, parcels - sum(self.rooms(now_s).values())) / self.full - _ROUNDING)
