@@ -36,7 +36,8 @@ class Position(Struct, frozen=True, omit_defaults=True):
 
     @property
     def has_a_known_parcel(self) -> bool:
-        return self.label is not None and self.label != UNKNOWN_PARCEL
+        """One that has vanished in another's drop keeps its label only so that its ledger hears of that."""
+        return self.label not in (None, UNKNOWN_PARCEL) and not (self.has_vanished and self.is_mistaken)
 
     @property
     def is_mistaken(self) -> bool:
@@ -100,8 +101,8 @@ class Deck(Struct, frozen=True):
         return self.position_of(task) is not None
 
     def has_others(self, number: int) -> bool:
-        """Whether a parcel is on any other position than this."""
-        return any(one.label for n, one in enumerate(self.positions) if n != number)
+        """Whether a parcel is on any other position than this, or is being rejected from one."""
+        return any(one.label or self.lift_at(n) for n, one in enumerate(self.positions) if n != number)
 
     def doubt_of(self, task: str) -> Evidence:
         doubt = Evidence.NONE
