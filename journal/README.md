@@ -90,6 +90,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
 - [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
+- [2840](2840-filling-robots.md) Filling robots that carry several parcels, and waiting for their tours.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -158,6 +159,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
 - [2640](2640-numbered-loadings.md) Numbered loadings, and one way back.
 - [2641](2641-one-table-for-transfers.md) One table for transfers, and the special cases that had to stay.
+- [2800](2800-several-load-positions.md) Several load positions on a vehicle, and a drop from the wrong one.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [270](270-zones.md) Zones, and what spreading a ledger costs.
 - [271](271-mirrors-without-belts.md) Mirrors without belts.
