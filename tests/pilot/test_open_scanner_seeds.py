@@ -12,6 +12,7 @@ from tests.known_issues import expect, known_issue
     "seed",
     [
         pytest.param(37400236, marks=known_issue(2501, "a robot that starts out of range crawls")),
+        pytest.param(37278044, marks=known_issue(2500, "vehicles creep and wait at oblique junctions")),
     ],
 )
 def test_the_seed_keeps_promise_7(seed):

@@ -10,7 +10,6 @@ from skerry_testbed.fuzz.lif_sketch import Sketch
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
-from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of, open_rows
 
 TOML = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]\n[scanner]\n"
@@ -207,10 +206,6 @@ def round_a_hairpin(radio):
     return through(setup, [way_between(floor, "a", "c")], radio)
 
 
-def test_a_queue_gets_round_a_hairpin_one_by_one():
-    assert round_a_hairpin("beacons") == 4
-
-
-@known_issue(2500, "with no radio, vehicles that meet where tracks overlap can block each other for good")
-def test_a_queue_gets_round_a_hairpin_with_no_radio():
-    expect((count := round_a_hairpin("none")) == 4, count)
+@pytest.mark.parametrize("radio", ["beacons", "none"])
+def test_a_queue_gets_round_a_hairpin(radio):
+    assert round_a_hairpin(radio) == 4
