@@ -15,7 +15,9 @@ So two kinds of site stay unsafe if only that command turns it on: one that an e
 | **Both commands add the tables, and a node adds the same to a plan that lacks them.** | Chosen. |
 
 Nodes derive the same lanes, main axes and owners as the explicit plan would give, so robots that have the later plan and robots that don't yet can share the floor.
-A station that has not found the real vehicles runs without traffic control. It then confirms no plan and grants nothing, which costs only speed.
+A station that has not found the real vehicles runs without traffic control. It then confirms no plan and grants nothing, which costs only speed. The robots then report `traffic_control_not_in_plan`.
+
+On a floor that has no room for lanes, the first version stopped every node at its start, and so took the ledger down. Now only the robots refuse, with the cause and the place.
 
 Such a plan has no traffic key for eject stations. Wrapping one for them in every plan would have changed the radio's key whenever a chute is removed, on every site. They use a random key instead, and still keep rolls, since the wire has keys of its own.
 

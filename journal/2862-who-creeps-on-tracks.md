@@ -39,4 +39,5 @@ On 26 of the fuzzer's layouts, navigators and pilots with a good radio delivered
 ## Vehicles that ignore `theta`
 
 Such a vehicle reports the node of a turn, and turns only as it begins the next edge. The pilot held that edge back until the turn was nearly made, and so ordered the turn for ever.
-It now releases the edge at once after a skipped turn, and the driver logs that promise 9 doesn't cover this vehicle. Stalling it protected nothing, since it already made every turn of less than 90° in that way.
+It now releases the edge at once after a skipped turn, and the driver logs that promise 9 doesn't cover this vehicle. Stalling it protected little, since it already made most turns in that way.
+The first fix kept the stall where another track passes through the vehicle's circle. Seven of sixteen vehicles then stalled beside junctions of the racetrack, and 3 parcels were delivered.

@@ -33,7 +33,7 @@ def later_cancels(wired):
         gaps.test_a_push_counts_though_the_vehicle_has_no_position_meanwhile,
         lifts.test_a_drop_is_ordered_again_after_a_push_only_on_a_new_reading,
         lifts.test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop,
-        lifts.test_but_one_that_was_pushed_unheard_says_the_same_and_has_not,
+        lifts.test_a_fork_that_drops_unheard_looks_like_one_that_was_pushed,
     ],
 )
 def test_a_push_or_a_fork_gives_the_same_outcome(monkeypatch, story):

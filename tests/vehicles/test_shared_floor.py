@@ -128,7 +128,8 @@ def test_an_order_that_the_last_will_has_cancelled_gets_no_update():
     assert cancelled not in [order["orderId"] for order in robot.agv.orders[seen:]]
 
 
-def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(caplog):
+@pytest.mark.parametrize("faces_away", [False, True], ids=["on a junction", "beside one"])
+def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(faces_away, caplog):
     class Stiff(SolidAgv):
         def point(self, node, edge):
             if "theta" in node["nodePosition"]:
@@ -140,8 +141,9 @@ def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(caplog):
     join = way.index(setup.floor.ground.cell_at("join"))
     setup.start_cells, setup.equipment = [way[join - 1]], replace(setup.equipment, turn_s=3.0)
     fleet = DrivenFleet(setup, kind=Stiff)
-    (robot := fleet.robots[0]).route = tuple(way[join - 1 : join + 2])
-    assert fleet.advance(40, lambda: robot.pose.cell == robot.route[-1])
+    robot, onward = fleet.robots[0], tuple(way[join - 1 : join + 2])
+    for robot.route in (onward, onward[:0:-1])[: 1 + faces_away]:  # noqa: B020
+        assert fleet.advance(fleet.now + 40, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
     assert any("theta" in getattr(record, "why", "") for record in caplog.records)
 
 

@@ -104,3 +104,24 @@ def test_fifty_vehicles_deliver_with_no_contact_while_robots_and_owners_are_kill
         assert [task["state"] for task in ended] == ["delivered"] * len(tasks)
         assert hall.places == {task: eject for task, (_, eject) in tasks.items()}
         assert hall.contacts() == []
+
+
+def test_status_says_why_vehicles_crawl_whose_stations_know_nothing_of_them(tmp_path, request):
+    (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
+    with bench(tmp_path, inducts=1, ejects=2, robots=2, floor=floor) as site:
+        site.start(*(name for name in site.names if not name.startswith("robot")))
+        eventually(lambda: all('"started"' in site.log(name) for name in site.running))
+        start_broker(site, port := own_address()[1])
+        for number in range(2):
+            use_a_vehicle(site, port, f"robot-{number}", serial_number=f"agv-{number}", load_sensor=True)
+        (hall := Hall(site.host, port, ROWS, STARTS[:2])).start()
+        request.addfinalizer(hall.stop)
+        site.start("robot-0", "robot-1")
+        eventually(lambda: all(agv.got for agv in hall.agvs.values()))
+        eventually(lambda: "only crawls" in skerry("status", "--site", site.folder).stdout)
+
+        applied = skerry("plan", "apply", "--site", site.folder, "--yes")
+        assert applied.returncode == 0, applied.stderr
+        eventually(lambda: "only crawls" not in skerry("status", "--site", site.folder).stdout)
+        assert site.submit("P", "eject-0").status_code == 201
+        assert site.await_state("P", *ENDED)["state"] == "delivered"

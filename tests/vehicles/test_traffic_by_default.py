@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.admin.site_folder import SiteFolder
+from skerry.floors.floor import map_text
 from skerry.model.scanner import ScannerSettings
 from skerry.runtime.config_files import EjectFile, InductFile, RobotFile, read_file
 from skerry.runtime.launch import NodeProcess
@@ -47,6 +48,16 @@ def test_a_node_adds_the_traffic_control_that_its_plan_lacks(tmp_path, name):
         assert not assembly.signed.plan.settings.has_scanners
         assert assembly.context.equipment.is_solid
         assert assembly.context.equipment.scanner == ScannerSettings(warning_field=False)
+
+
+def test_on_a_floor_with_no_room_for_it_only_the_robots_refuse_to_start(tmp_path):
+    (floor := tmp_path / "floor.map").write_text(map_text(["E.....S"]))
+    with bench(tmp_path, inducts=1, robots=2, floor=floor) as site:
+        use_a_vehicle(site, 9, "robot-0")
+        assert not assembled(site, "induct-0").context.equipment.is_solid
+        for command in (("robot", site.folder / "robot-0.toml"), ("plan", "apply", "--site", site.folder)):
+            refused = skerry(*command)
+            assert refused.returncode and "induct-0" in refused.stderr and "steers_round" in refused.stderr
 
 
 def test_a_trial_has_no_traffic_control(tmp_path):

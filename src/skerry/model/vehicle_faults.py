@@ -30,6 +30,7 @@ class VehicleFault(StrEnum):
     BLOCKED = "blocked"
     ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
     MARKED_OFF = "marked_off"
+    TRAFFIC_CONTROL_NOT_IN_PLAN = "traffic_control_not_in_plan"
 
     @property
     def in_words(self) -> str:
@@ -62,4 +63,7 @@ _WORDS = {
     VehicleFault.BLOCKED: "has a vehicle that is blocked by something in its protective field: clear its way",
     VehicleFault.ORDERED_TO_PAUSE: "is paused by an operator",
     VehicleFault.MARKED_OFF: "runs, but is marked as switched off: use `skerry plan switched-off --undo`",
+    VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN: (
+        "only crawls: add `[equipment.traffic]` and `[equipment.scanner]` to site.toml, and apply that"
+    ),
 }

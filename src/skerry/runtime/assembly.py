@@ -30,6 +30,7 @@ from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,
@@ -85,21 +86,25 @@ class UnpackedPlan:
     headings_deg: dict[NodeId, float]
     load_positions: dict[NodeId, int]
     terms: Terms | None  # of traffic, if vehicles have scanners
+    refusal: str  # why they can't have the traffic control that they need; stations run all the same
 
     @classmethod
     def of(
         cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path, *, takes_orders: bool = False
     ) -> "UnpackedPlan":
         """`takes_orders` says that a file on the node's computer names a vehicle that takes orders."""
-        plan = with_traffic_control(signed.plan) if takes_orders else signed.plan
-        if plan.settings != signed.plan.settings:
-            with blaming(source):
+        plan, refusal = with_traffic_control(signed.plan) if takes_orders else signed.plan, ""
+        try:
+            if plan.settings != signed.plan.settings:
                 check_traffic(floor, plan.settings)
+        except BadInput as error:
+            plan, refusal = signed.plan, f"{source}: {error}"
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
         terms = Terms.of(replace(signed, plan=plan), floor) if plan.settings.has_scanners else None
         by_node = plan.capabilities(), plan.headings_deg(), plan.load_positions()
-        return cls(signed, floor, plan.settings.equipment, robots, strategy, configs, *by_node, terms)
+        equipment = plan.settings.equipment
+        return cls(signed, floor, equipment, robots, strategy, configs, *by_node, terms, refusal)
 
 
 def unpack_alone(
@@ -193,6 +198,8 @@ class Assembly:
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news."""
         context, computer = self.context, self._computer
+        if self._unpacked.refusal:
+            raise BadInput(self._unpacked.refusal)
         self.exchange.use_radio(radio)
         beacons = self._beacons_on(radio)
         kind = ChassisVehicle
@@ -200,7 +207,8 @@ class Assembly:
             kind = BodilessVehicle
         elif beacons:
             with blaming(computer.plan_path, "equipment.scanner"):
-                kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, Pilot(context, beacons))
+                pilot, is_planned = Pilot(context, beacons), self.signed.plan.settings.has_scanners
+                kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, pilot, is_planned=is_planned)
         vehicle = kind(
             context,
             chassis,
@@ -310,7 +318,10 @@ class Assembly:
             keep_successor(me, computer.disk, self.signed, fetched)
         keyring = self._keyring(me, fetched.plan)
         unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
-        if (unpacked.terms is None) != (self._unpacked.terms is None):
+        if (unpacked.terms is None, unpacked.refusal) != (
+            self._unpacked.terms is None,
+            self._unpacked.refusal,
+        ):
             raise PlanChanged(fetched)
         self._unpacked = unpacked
         in_use = (self.robot_config, self.induct_config, self.eject_config)

@@ -42,7 +42,8 @@ def check_traffic(floor: Floor, settings: Settings) -> None:
         try:
             layout_of(floor, settings.equipment)
         except BadInput as error:
-            raise BadInput(f"floor: {error}") from error
+            other_way = ". Vehicles that steer round each other need only equipment.steers_round = true"
+            raise BadInput(f"floor: {error}{other_way * settings.has_scanners}") from error
     if settings.has_scanners:
         SafeSpeeds.of(settings.equipment).check(None if floor.tracks else floor.cell_m)
     elif settings.equipment.scanner:

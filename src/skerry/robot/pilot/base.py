@@ -67,9 +67,9 @@ class Base:
                 del middles[0], self.way[0]
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
-            self._has_skipped_a_turn |= 0 < self.last_point == self._turn_ends and not rolls(
-                self._heading, progress.heading_rad
-            )
+            if 0 < self.last_point == self._turn_ends:
+                missed_rad = abs(remainder(self._heading - progress.heading_rad, tau))
+                self._has_skipped_a_turn |= missed_rad > self.limits.speeds.turn_step_rad / 2
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
             self._run_up_m = 0.0
         self.steps = len(middles)
@@ -213,7 +213,7 @@ class Base:
     def pauses_to_turn(self) -> bool:
         """A vehicle checks its circle only as it begins a turn. So it first has to stand until any other has
         stopped, if that may be coming head on, or may pass through the circle without seeing its body."""
-        return self._may_be_met or bool(self._passing_by)
+        return (self._may_be_met or bool(self._passing_by)) and not self._has_skipped_a_turn
 
     def spare_s(self, progress: Progress) -> float:
         """For how long after this report the next cell can be held back, without slowing the vehicle."""

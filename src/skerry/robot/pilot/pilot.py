@@ -67,6 +67,11 @@ class Pilot:
         return self._wanted is not None or not self._base.holder.is_ready
 
     @property
+    def is_confirmed(self) -> bool:
+        """Until a station has confirmed its plan, the vehicle only crawls."""
+        return self._base.holder.is_ready
+
+    @property
     def is_marked_off(self) -> bool:
         """No station then confirms its plan, so the vehicle can only crawl."""
         return self._context.me in self._beacons.terms.switched_off

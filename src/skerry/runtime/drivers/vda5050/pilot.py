@@ -387,9 +387,6 @@ class Pilot:
             shortfalls = "; ".join(self._writer.shortfalls())
             fault = VehicleFault.FACTSHEET if shortfalls else VehicleFault.REFUSES
             return Finding(fault, f"it takes no order, and {shortfalls or diagnosis.errors_of(state)}")
-        if self._headway.is_stalled and self._supervisor.relay and self._supervisor.relay.ignores_turns:
-            why = "it doesn't turn on the spot to a node's theta. Have its maker enable that"
-            return Finding(VehicleFault.FACTSHEET, why)
         if self._headway.is_stalled:
             return Finding(VehicleFault.NO_HEADWAY, "it has long got no nearer to its goal")
         if self._headway.is_blocked:

@@ -43,8 +43,6 @@ class Relay:
         """What was left of the latest order. Where tracks cross, they show which the vehicle is on."""
         self.failures = 0
         """The orders and cancels in a row that the vehicle has not shown."""
-        self.ignores_turns = False
-        """It has not made the last turn on the spot that it has reported, and has not moved since."""
         self._chart, self._writer, self._lifts, self._polling = chart, writer, lifts, polling
         self._id = self._taken = self._refused = NO_ORDER
         self._passed = 0  # of the order that it has taken
@@ -88,7 +86,6 @@ class Relay:
             self._taken, self._passed, self.failures = self._id, sent.passed, 0
             self.cells = sent.cells
             if sent.has_missed_its_turn(state):
-                self.ignores_turns = True
                 self._writer.left_out.add("it ignores a node's theta, so it may touch another as it turns")
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
@@ -211,6 +208,5 @@ class Relay:
         has_turned = abs(math.remainder(state.theta - theta, math.tau)) > FACING_RAD
         present = [self.sent.shown if self.sent else 0, self.is_at_a_door(state)]
         has_moved = abs(at_m - place) > ON_A_POINT_M or has_turned
-        self.ignores_turns &= not has_moved
         if has_moved or order != present:
             self._stood_as, self._stands_since = (at_m, state.theta, present[0], bool(present[1])), now
