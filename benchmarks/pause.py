@@ -1,7 +1,7 @@
 """How soon a pause and its end reach the fleet, in simulation: `python benchmarks/pause.py peak`.
 
 Times run from the request. A robot is *connected* if radio links join it to an induct station both then and
-two seconds later. The run goes on to its end, and must deliver every parcel.
+two seconds later. The run goes on until every parcel has ended.
 """
 
 from collections.abc import Callable
@@ -79,13 +79,14 @@ class Order:
 @click.option("--seed", default=1)
 @click.option("--at", "at_s", default=40.0, help="When to pause.")
 @click.option("--for", "for_s", default=20.0, help="The pause's length. The load ends with it.")
-def main(name: str, seed: int, at_s: float, for_s: float) -> None:
+@click.option("--drain", "drain_s", type=float, help="End the run so long after the resume.")
+def main(name: str, seed: int, at_s: float, for_s: float, drain_s: float | None) -> None:
     scenario = read_scenario(SCENARIOS / f"{name}.toml")
     scenario = replace(scenario, seed=seed, duration_s=at_s + for_s, warmup_s=0.0, fault=())
     simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGY, MemoryWriter)
     end_s = at_s + for_s
     orders = Order(simulation, True, at_s, end_s), Order(simulation, False, end_s, end_s + scenario.drain_s)
-    simulation.run()
+    simulation.run(drain_s)
     assert isinstance(simulation.writer, MemoryWriter)
     flow = record_of(simulation.writer.history()).figures.flow
     click.echo("\n".join(order.in_words() for order in orders))

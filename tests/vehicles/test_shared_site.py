@@ -65,7 +65,7 @@ class Hall(threading.Thread):
         self.client.loop_stop()
 
 
-def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request):
+def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot_and_a_pause(tmp_path, request):
     (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
     with bench(tmp_path, inducts=1, ejects=2, robots=len(STARTS), floor=floor) as site:
         start_broker(site, port := own_address()[1])
@@ -86,6 +86,14 @@ def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path
         loaded = eventually(lambda: [a for a in hall.agvs.values() if a.aboard and a.body.speed > 0.5])
         site.kill(robot := f"robot-{loaded[0].number}")
         site.start(robot)
+        eventually(lambda: [a for a in hall.agvs.values() if a.aboard and a.body.speed > 0.5])
+        assert skerry("pause", "--site", site.folder, "--wait", 60).returncode == 0
+        eventually(lambda: f"robots: {len(STARTS)} paused" in skerry("status", "--site", site.folder).stdout)
+        eventually(lambda: not any(agv.body.speed for agv in hall.agvs.values()))
+        driven_m, lifts = sum(agv.body.driven_m for agv in hall.agvs.values()), len(hall.lifts)
+        time.sleep(5)
+        assert (sum(agv.body.driven_m for agv in hall.agvs.values()), len(hall.lifts)) == (driven_m, lifts)
+        assert skerry("resume", "--site", site.folder, "--wait", 60).returncode == 0
 
         ended = [site.await_state(task, "delivered", "undeliverable", "unconfirmed") for task in tasks]
         hall.stop()

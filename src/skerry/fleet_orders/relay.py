@@ -1,10 +1,10 @@
 """Spreads orders by radio. Every robot and every induct station has a relay.
 
-A node that learns of a later state passes it on at once. It then repeats each order for as long as that is
-in force, and the end of one for a few seconds. A repeat is put off whenever a neighbour has just said the
-same, as in Trickle (RFC 6206), so a crowd sends little more than one node does. Whoever hears an earlier
-state than its own answers with that. So a robot that has missed the end of a pause learns of it from any
-passer-by, and a fleet with no order in force sends nothing.
+A node that learns of a later state passes it on at once, and several times, since links lose frames. It then
+repeats each order for as long as that is in force, and the end of one for a few seconds. A repeat is put off
+whenever a neighbour has just said the same, as in Trickle (RFC 6206), so a crowd sends little more than one
+node does. Whoever hears an earlier state than its own answers with that. So a robot that has missed the end
+of a pause learns of it from any passer-by, and a fleet with no order in force sends nothing.
 
     mark       8 bytes, with which the exchange of plans passes the frame on
     digest     4 bytes that wake every hearer, and 2 that call nobody in particular
@@ -41,12 +41,13 @@ _decode = msgpack.Decoder(list[ServiceState]).decode
 class _Pace(NamedTuple):
     first_s: float  # the longest wait before news or an answer goes out
     gap_s: float  # the shortest time between two repeats
+    longest_s: float  # no neighbour puts a repeat off for longer, since this node may be the only bridge
     sure: int  # for so many times news goes out, whatever the neighbours say
 
 
-_PAUSE = _Pace(first_s=0.04, gap_s=1.0, sure=2)
-_DISPATCH = _Pace(first_s=0.3, gap_s=4.0, sure=1)
-_SURE_GAP_S = 0.2
+_PAUSE = _Pace(first_s=0.04, gap_s=1.0, longest_s=4.0, sure=8)
+_DISPATCH = _Pace(first_s=0.3, gap_s=4.0, longest_s=60.0, sure=1)
+_SURE_GAP_S = 0.12
 
 
 @dataclass(slots=True)
@@ -54,6 +55,7 @@ class _Talk:
     at: float  # of the next frame about this subject
     until: float
     sure: int = 0
+    latest_at: float = inf
 
 
 class OrderRelay:
@@ -133,7 +135,7 @@ class OrderRelay:
         talk, random = self._talks.get(subject), self._context.random
         if own == heard:
             if talk and not talk.sure:
-                talk.at = now + _pace_of(own).gap_s * random.uniform(1, 2)
+                talk.at = min(talk.latest_at, now + _pace_of(own).gap_s * random.uniform(1, 2))
         elif own is not None and own.join(heard) == own:
             self.states[subject] = own
             talk = self._talks.setdefault(subject, _Talk(inf, -inf))
@@ -148,6 +150,7 @@ class OrderRelay:
         for state in states:
             talk = self._talks[state.node]
             talk.sure = max(0, talk.sure - 1)
+            talk.latest_at = now + _pace_of(state).longest_s * random.uniform(0.5, 1)
             talk.at = now + (_SURE_GAP_S if talk.sure else _pace_of(state).gap_s) * random.uniform(1, 2)
         radio.send(_HEAD + mac_for(self._context.site_key).close(NOBODY, 0, msgpack.encode(states)))
         self._context.recorder.count("order_frames")
