@@ -33,7 +33,7 @@ OTHER = HOME + 1
 PLACES = {"middle": (13, 0, 16, 9), "corner": (13, 0, 16, 3), "workshop": (10, 9, 11, 9)}
 STARTS = [(4, 3), (8, 4), (12, 5), (20, 4)]
 KINDS = {"ghosts": "", "holds": "[traffic]", "scanners": "radio.eject_radios = true\n[traffic]\n[scanner]"}
-IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 30}
+IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 120}
 each_kind = pytest.mark.parametrize("toml", KINDS.values(), ids=KINDS)
 
 
@@ -89,7 +89,6 @@ def test_a_pause_that_outlasts_every_limit_and_all_restarts_gives_no_parcel_up(t
     assert stands_still(site, 200) and State.UNDELIVERABLE not in states(site, barcodes)
     seen = site.simulation.hosts[HOME].node.telemetry.robots.values()
     assert {one.report.shown_activity for one in seen} == {Activity.PAUSED}
-    site.simulation.hosts[HOME].node._config.no_robot_s = 3600
     order(site, "pause", "", False)
     assert all_arrive(site, barcodes)
 
