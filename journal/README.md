@@ -90,6 +90,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
 - [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
+- [2840](2840-filling-robots.md) Filling robots that carry several parcels, and waiting for their tours.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -115,6 +116,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
 - [2660](2660-the-pilots-orders-in-vda-5050.md) The pilot's orders in VDA 5050.
 - [2860](2860-traffic-control-by-default.md) Traffic control by default.
+- [2861](2861-load-positions-in-vda-5050.md) Load positions in VDA 5050.
+- [2862](2862-who-creeps-on-tracks.md) Who creeps on tracks, and what the racetrack can deliver.
 - [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
 - [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
 
@@ -156,6 +159,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
 - [2640](2640-numbered-loadings.md) Numbered loadings, and one way back.
 - [2641](2641-one-table-for-transfers.md) One table for transfers, and the special cases that had to stay.
+- [2800](2800-several-load-positions.md) Several load positions on a vehicle, and a drop from the wrong one.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [270](270-zones.md) Zones, and what spreading a ledger costs.
 - [271](271-mirrors-without-belts.md) Mirrors without belts.
