@@ -19,14 +19,18 @@ The spot adds one byte to each service state on the wire and on disks, since msg
 ## How it travels
 
 The auction's gossip belongs to one strategy, and its records expire. So orders have frames of their own. They begin with the mark of the plans' exchange, which already takes such frames off a robot's routine path, so a routine step costs nothing more.
-News goes out twice, whatever the neighbours say. Repeats are put off when a neighbour has just said the same. The end of an order is repeated for only 8 s, since a robot that has missed it goes on announcing the order, and is answered.
+A repeat is put off when a neighbour has just said the same. The end of an order is repeated for only 8 s, since a robot that has missed it goes on announcing the order, and is answered.
 
-`benchmarks/pause.py real-peak`, seed 1, with a pause of 20 s:
+At first, news went out twice whatever the neighbours said, and repeats could be put off for ever. On real-peak's seed 1, the last connected robot heard after 0.78 s. On seed 2, one had not heard after 10 s.
+The likely cause was a lossy link to a neighbour whose repeats were put off. Now news goes out eight times in about 1.3 s, and each node repeats a pause at least every 4 s. The two changes were measured together.
 
-| order | connected robots | median | last | the others |
+`benchmarks/pause.py NAME --at 25 --for 10`, with 600 robots:
+
+| scenario and seed | connected robots | a pause: median, last | a resume: last | robots in islands that missed the whole pause |
 | --- | --- | --- | --- | --- |
-| pause | 562 | 0.04 s | 0.78 s | 28 heard in 3 to 20 s, and 10 not during the pause |
-| resume | 589 | 0.04 s | 0.32 s | all 11 were free within 4.8 s |
+| real-peak, 2 | 573 | 0.04 s, 0.42 s | 0.18 s | 5 |
+| solid-peak, 3 | 573 | 0.04 s, 0.36 s | 0.34 s | 7 |
+| poor-radio, 4 | 486 | 0.06 s, 1.12 s | 0.82 s | 30 |
 
 A pause freezes the islands, so a robot that is idle in one may never hear it. That is why the commands name who has not heard.
 

@@ -1,5 +1,6 @@
 """Vehicles with bodies and scanners share a floor, through a real Mosquitto and real nodes."""
 
+import time
 from itertools import product
 
 import pytest
@@ -38,6 +39,24 @@ def open_the_hall(site, request, rows, starts, *, is_planned=True):
     return hall
 
 
+def pause_for_a_while(site, hall):
+    def progress():
+        return sum(agv.body.driven_m for agv in hall.agvs.values()), len(hall.lifts)
+
+    eventually(lambda: any(agv.aboard and agv.body.speed > 0.5 for agv in hall.agvs.values()), PATIENCE_S)
+    assert skerry("pause", "--site", site.folder, "--wait", 60).returncode == 0
+    eventually(lambda: f"robots: {len(STARTS)} paused" in skerry("status", "--site", site.folder).stdout)
+
+    def has_stood_for_five_seconds():
+        before = progress()
+        time.sleep(5)
+        return progress() == before
+
+    eventually(has_stood_for_five_seconds)
+    assert has_stood_for_five_seconds()
+    assert skerry("resume", "--site", site.folder, "--wait", 60).returncode == 0
+
+
 @pytest.mark.parametrize("is_planned", [True, False], ids=["in the plan", "by default"])
 def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request, is_planned):
     (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
@@ -50,6 +69,8 @@ def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path
         loaded = eventually(lambda: [a for a in hall.agvs.values() if a.aboard and a.body.speed > 0.5])
         site.kill(robot := f"robot-{loaded[0].number}")
         site.start(robot)
+        if is_planned:
+            pause_for_a_while(site, hall)
 
         ended = [site.await_state(task, *ENDED) for task in tasks]
         hall.stop()
