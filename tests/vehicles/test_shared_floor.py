@@ -142,7 +142,8 @@ def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(faces_aw
     setup.start_cells, setup.equipment = [way[join - 1]], replace(setup.equipment, turn_s=3.0)
     fleet = DrivenFleet(setup, kind=Stiff)
     robot, onward = fleet.robots[0], tuple(way[join - 1 : join + 2])
-    for robot.route in (onward, onward[:0:-1])[: 1 + faces_away]:  # noqa: B020
+    for route in (onward, onward[:0:-1])[: 1 + faces_away]:
+        robot.route = route
         assert fleet.advance(fleet.now + 40, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
     assert any("theta" in getattr(record, "why", "") for record in caplog.records)
 
