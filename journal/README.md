@@ -120,6 +120,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2862](2862-who-creeps-on-tracks.md) Who creeps on tracks, and what the racetrack can deliver.
 - [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
 - [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
+- [2880](2880-where-vehicles-wait-on-tracks.md) Where vehicles with scanners wait on tracks.
+- [2881](2881-where-scanners-lose-time.md) Where vehicles with scanners lose time on a grid.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -9,4 +9,5 @@ On racetrack.toml a lone robot crawled for 87 s. Induct stations that can't conf
 
 **Test.** Seed 37400236 in `tests/pilot/test_open_scanner_seeds.py`.
 
-**What might fix it.** Robots could relay the question and its answer. Creeping at junctions alone is no fix, since it leaves a vehicle free to meet another head on at full speed.
+**What might fix it.** Robots could relay the question and its answer, which needs a route to a station, since the answer must be newer than the robot's start. That would help a large fleet, but not a lone robot.
+A disk that shows that it is no copy could vouch for its plan after a restart, but not at a first start, as in this seed, nor after the robot was marked as switched off. Creeping at junctions alone is no fix, since it leaves a vehicle free to meet another head on at full speed.
