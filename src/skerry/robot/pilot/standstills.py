@@ -108,9 +108,8 @@ class Standstills:
         behind, ahead = base.ends_of_its_step(cell, progress)
         if behind == ahead and self.backs and base.way[1:2] == [cell]:  # it is to make room
             behind = base.way[0]
-        elif behind == ahead and self.backs and self._repeats and clearance_of(base.limits).is_tight(cell):
-            if (further := base.cell_behind(cell, progress)) is not None:
-                base.way, behind = [further, *base.onward_from(cell)], further
+        elif behind == ahead and (further := self._further_back(cell, progress)) is not None:
+            base.way, behind = [further, *base.onward_from(cell)], further
         if behind == ahead:
             if self.backs:
                 self._let_the_other_go(cell)
@@ -129,6 +128,11 @@ class Standstills:
         else:
             base.way = [behind, *base.onward_from(ahead)]
             self._passages.release()
+
+    def _further_back(self, cell: Cell, progress: Progress) -> Cell | None:
+        """For a vehicle that has backed onto this cell, and is to go on."""
+        goes_on = self.backs and self._repeats and clearance_of(self._base.limits).is_tight(cell)
+        return self._base.cell_behind(cell, progress) if goes_on else None
 
     def _let_the_other_go(self, cell: Cell) -> None:
         now = self._alarm.now
