@@ -177,6 +177,11 @@ def test_it_takes_parcels_of_one_belt_only_and_none_twice():
     assert not rig.drive_to(OTHER_BELT).begin_pick("B", OTHER_BELT)
 
 
+def test_it_takes_no_parcel_once_a_chute_may_have_been_told_that_no_others_are_aboard():
+    rig = Rig().pick("A").drive_to(EJECT).drive_to(HOME)
+    assert (rig.state.room, rig.begin_pick("B")) == (0, False)
+
+
 @pytest.mark.parametrize("why", ["the plan", "its driver", "a position with no sensor", "a blind stand"])
 def test_what_gives_a_vehicle_one_position(why):
     rig = Rig(2, planned=1 if why == "the plan" else 2)

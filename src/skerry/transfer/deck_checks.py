@@ -38,11 +38,15 @@ def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
 
 
 def room(deck: Deck, pose: Pose, planned: int) -> int:
-    """How many more parcels the vehicle can take, if the pick under way goes well."""
+    """How many more parcels the vehicle can take, if the pick under way goes well.
+
+    It takes none once it has been at a chute, which it may have told that no others are aboard.
+    """
     if not pose.positions or is_blind(pose):
         return 0 if deck.labels else 1
     aboard = [number for number, one in enumerate(deck.positions) if one.label]
-    if aboard and deck.goes_by_order:
+    has_seen_a_chute = any(deck.at(number).needs_showing for number in aboard)
+    if has_seen_a_chute or (aboard and deck.goes_by_order):
         return 0
     is_certain = all(deck.at(number).is_certain or deck.lift_at(number) for number in aboard)
     return max(min(planned, len(pose.positions)) - len(aboard), 0) if is_certain else 0
