@@ -31,6 +31,15 @@ These are from navigators and pilots alone, for 300 s under a load that never en
 | The navigator waits 90 s before it drives against a lane. | no gain |
 | The navigator also waits 20 to 25 s before it leaves a jam. | 15% more deliveries, and no fewer stands |
 
-## What is left
+## One grant for a junction
 **We had guessed that one grant for a whole knot of crossings would end the jams.** Taking every creep away, which is unsafe and is the most that such a grant could do, raised the deliveries on 29 layouts from 199 to 306. But 12 of them still had a stand of a minute, against 18. With holds they deliver 613, and 8 have such a stand.
-So such a grant is worth up to half as many deliveries again, and was not built. It would give each step the nearest owned junction as its key, lift the creeps between two steps with one key, admit one vehicle at a time, and stay open until that has left. Without a radio the main lane would then creep too.
+
+So the grant was built for its deliveries. Each step within 3.3 m of an owned junction belongs to the nearest, and two lanes that belong to the same one both creep unless one has its grant. Of any two rivals one still creeps, so one of two vehicles creeps throughout.
+One vehicle has the grant at a time, since its way out may cross its follower's way in. It keeps the grant from step to step, and its owner hears `Done` once the last of them is driven. The models don't have that: to them it is one passage with a later end.
+
+| 22 layouts, two of them racetrack.lif | deliveries | floors with a stand of over 60, 100, 150 s |
+| --- | --- | --- |
+| a good radio, before | 131 | 15, 9, 3 |
+| after | 177 | 12, 6, 4 |
+| 17 of them with owners that no robot hears, before | 85 | 15, 10, 5 |
+| after, when the main lane creeps too | 80 | 16, 13, 7 |

@@ -5,7 +5,7 @@ from random import Random
 from msgspec.structs import replace
 
 from skerry.grants.holder import MOST_PASSAGES, Holder
-from skerry.grants.messages import Ask, Done, Grant, Report, ThisPlan, Wait
+from skerry.grants.messages import ALONE, Ask, Done, Grant, Report, ThisPlan, Wait
 from skerry.grants.owner import KEEPS_ITS_PLACE_S, MOST_AT_A_CROSSING, PASSES_WITHIN_S, Duties, Owner
 
 PLAN, STATION, CELL, EAST, SOUTH = b"plan", 100, 7, 2, 3
@@ -125,3 +125,22 @@ def test_a_full_table_makes_a_vehicle_creep():
     assert sum(holder.take_main_axis() is not None for _ in range(50)) == MOST_PASSAGES - 4
     assert sum(len(ask(owner, robot, EAST)) for robot in sorted(ROBOTS)) == MOST_AT_A_CROSSING
     assert sum(len(done(owner, robot)) for robot in sorted(ROBOTS)) == MOST_AT_A_CROSSING
+
+
+def test_a_robot_that_asks_to_be_alone_shares_its_crossing_with_none():
+    owner = called()
+    assert [ask(owner, robot, way) for robot, way in enumerate((ALONE, ALONE, EAST))] == [[0], [], []]
+    assert (done(owner, 0), done(owner, 1)) == ([1], [2])
+
+
+def test_a_passage_that_goes_on_ends_only_once_it_is_withdrawn_and_its_last_cell_is_reached():
+    holder = started(0)
+    number = holder.ask(CELL, ALONE)
+    holder.on_grant(Grant(0, number, CELL))
+    assert holder.order(number, 1, goes_on=True)
+    holder.on_progress(holder.order_id, 1)
+    assert holder.order(number, 2, goes_on=True)
+    holder.withdraw(number)
+    assert not holder.is_granted(number) and holder.take_report().dones == ()
+    holder.on_progress(holder.order_id, 2)
+    assert holder.take_report().dones == (Done(number, CELL),)

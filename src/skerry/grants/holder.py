@@ -45,6 +45,7 @@ class Holder:
         self._first_order = self.order_id = 1 + random.getrandbits(62)
         """The id of the vehicle's present order. The first one cancels whatever it had before this start."""
         self._has_vehicle = False  # the vehicle has taken an order of this start
+        self._reached = 0, 0  # the latest order and point that it has reported
         self._which_plan: int | None = random.getrandbits(64)
         self._passages: dict[int, _Passage] = {}  # by number, the oldest first
         self._dones: deque[Done] = deque(maxlen=_MOST_DONES)  # an owner asks again for one that is dropped
@@ -75,20 +76,26 @@ class Holder:
     def is_granted(self, number: int) -> bool:
         return number in self._passages and self._passages[number].stage is _Stage.GRANTED
 
-    def order(self, number: int, point: int) -> bool:
+    def order(self, number: int, point: int, *, goes_on: bool = False) -> bool:
         """The cell's middle is about to be released, as this point of the present order. Says whether the
-        vehicle may enter at full speed. If not, the request is withdrawn, and the vehicle must creep."""
+        vehicle may enter at full speed. If not, the request is withdrawn, and the vehicle must creep.
+        A passage that `goes_on` stays granted for further cells, until it is withdrawn."""
         if not self.is_granted(number):
             self.withdraw(number)
             return False
         passage = self._passages[number]
-        passage.stage, passage.order, passage.point = _Stage.ORDERED, self.order_id, point
+        passage.order, passage.point = self.order_id, point
+        passage.stage = _Stage.GRANTED if goes_on else _Stage.ORDERED
         return True
 
     def withdraw(self, number: int) -> None:
-        """A passage that has been ordered stays open."""
-        if number in self._passages and self._passages[number].stage is not _Stage.ORDERED:
+        """A passage that has been ordered stays open, until the vehicle has made it."""
+        if (passage := self._passages.get(number)) is None:
+            return
+        if (passage.order, passage.point) <= self._reached:
             self._end(number)
+        else:
+            passage.stage = _Stage.ORDERED
 
     def new_order(self) -> int:
         """Gives the id for an order that cancels the present one."""
@@ -99,7 +106,7 @@ class Holder:
         """The vehicle has taken this order, and reached this point of it. The report may be an old one."""
         if not self._first_order <= order <= self.order_id:
             return
-        self._has_vehicle = True
+        self._has_vehicle, self._reached = True, max(self._reached, (order, passed))
         for number, passage in list(self._passages.items()):
             if passage.stage is _Stage.ORDERED and (passage.order, passage.point) <= (order, passed):
                 self._end(number)

@@ -8,6 +8,9 @@ from msgspec import Struct
 from skerry.floors.ground import Cell, Move
 from skerry.model.node_names import NodeId
 
+ALONE: Move = -1
+"""As a way in: the vehicle needs the crossing to itself, since its way out may cross any way in."""
+
 
 class Ask(Struct, frozen=True, array_like=True):
     number: int

@@ -15,7 +15,7 @@ from random import Random
 from msgspec import Struct
 
 from skerry.floors.ground import Cell, Move
-from skerry.grants.messages import Grant, Report, Wait
+from skerry.grants.messages import ALONE, Grant, Report, Wait
 from skerry.grants.roll_call import FleetRollCall
 from skerry.model.node_names import NodeId
 
@@ -105,7 +105,8 @@ class Owner:
             if now < asked_at + KEEPS_ITS_PLACE_S:
                 if grant.robot not in self._roll:
                     continue
-                if (crossing.granted and way != crossing.way) or len(crossing.granted) >= MOST_AT_A_CROSSING:
+                room = MOST_AT_A_CROSSING if way == crossing.way != ALONE else 1
+                if len(crossing.granted) >= room:
                     break
                 crossing.way, crossing.granted[grant] = way, now
                 grants.append(grant)

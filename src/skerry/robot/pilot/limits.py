@@ -3,7 +3,8 @@
 A step is the straight drive between the middles of two cells, and its *rivals* are the steps nearby. Of two
 steps that cross or merge, the one with the lower *rank* creeps, and both do if their ranks are equal. A lane
 ranks above any other step, and a lane along the main axis of its nearest junction ranks highest. Two lanes
-into a crossing that has an owner both creep, unless that has granted the passage.
+that belong to one crossing with an owner both creep, unless that has granted the passage. So of any two
+rivals at least one creeps, and of two vehicles at least one creeps on every step.
 
 Steps that point at each other have a limit instead, and so has a step before a bend that hides the track.
 Places are complex numbers of metres. A rival is turned and shifted so that the step runs from 0 along x.
@@ -29,6 +30,7 @@ LEAST_M = 0.002
 
 _LONGEST_STEP = 1.5  # in cells
 _PARALLEL_RAD = 0.01
+_KNOT_MM = 3300  # a crossing's grant reaches so far along tracks. All robots must agree, so it is an integer
 _JUNCTION_STEPS = 8  # a step that is further from a junction takes no rank from it
 
 Profile = tuple[tuple[float, float], ...]
@@ -44,6 +46,8 @@ class Step(NamedTuple):
     """While robots may have different plans. Any rival may then be a lane, and have the main axis."""
     is_crossed: bool
     """It is a track, and another crosses or joins it within sight of its start."""
+    crossing: Cell | None = None
+    """On tracks, the one whose grant is valid for it."""
 
     @property
     def needs_a_grant(self) -> bool:
@@ -79,6 +83,7 @@ class Limits:
         """A vehicle that is further past a middle doesn't back up to it. Infinite if it always may."""
         self._middles: dict[Cell, complex] = {}
         self._unseen: dict[Cell, tuple[tuple[float, float], ...]] = {}
+        self._nearest: dict[Cell, Cell | None] = {}
         self._steps: dict[int, Step] = {}
         self._kinds: dict[Step, Step] = {}
 
@@ -142,6 +147,7 @@ class Limits:
         always, ungranted = [_Zone(0, length_m, top_m_s)], list[_Zone]()
         unconfirmed = [_Zone(0, length_m, speeds.against_a_lane_m_s)]
         rank, in_line = self._rank(origin, goal), self._in_line(origin, goal)
+        crossing = self._crossing_for(origin, goal)
         for rival in self._rivals(origin, goal) if length_m >= LEAST_M else ():
             first, last = ((self.middle(cell) - start) * length_m / run for cell in rival)
             if abs(last - first) < LEAST_M:
@@ -153,7 +159,7 @@ class Limits:
                     limit_m_s = speeds.against_a_lane_m_s if is_against else speeds.head_on_m_s
                     always += self._facing(first, last, limit_m_s, is_in_line=rival[::-1] in in_line)
             elif rival not in in_line and angle > _PARALLEL_RAD:
-                is_owned = rival[1] == goal and goal in self._crossings.owners
+                is_owned = crossing is not None and crossing == self._crossing_for(*rival)
                 if rank.is_a_lane and its_rank.is_a_lane and is_owned:
                     zones = ungranted
                 else:
@@ -163,7 +169,21 @@ class Limits:
         granted, creeping, wary = (_profile(zones, length_m) for zones in wanted)
         near = self._steps_near(origin, speeds.sight_m) if self.floor.tracks else ()
         is_crossed = any(step not in in_line and step[::-1] not in in_line for step in near)
-        return Step(granted, creeping, wary, is_crossed)
+        return Step(granted, creeping, wary, is_crossed, crossing if self.floor.tracks else None)
+
+    def _crossing_for(self, origin: Cell, goal: Cell) -> Cell | None:
+        """The crossing with an owner to which a step belongs. On tracks, that is the nearest."""
+        owners = self._crossings.owners
+        if goal in owners or not self.floor.tracks:
+            return goal if goal in owners else None
+        if origin in owners:
+            return origin
+        if goal not in self._nearest:
+            near = self._ground.within(goal, 2 * _KNOT_MM / 1000 / self.floor.cell_m)
+            runs = ((1000 * (self.middle(one) - self.middle(goal)), one) for one in near if one in owners)
+            squares = sorted((round(run.real) ** 2 + round(run.imag) ** 2, one) for run, one in runs)
+            self._nearest[goal] = squares[0][1] if squares and squares[0][0] <= _KNOT_MM**2 else None
+        return self._nearest[goal]
 
     def _rank(self, origin: Cell, goal: Cell) -> _Rank:
         ground = self._ground

@@ -4,12 +4,13 @@
 only for the next step beyond the base, since a grant that is held early keeps others waiting.
 """
 
+from itertools import pairwise, takewhile
 from math import inf
 from typing import NamedTuple
 
 from skerry.floors.floor import Cell
 from skerry.grants.beacons import Beacons
-from skerry.grants.messages import Call, Grant, Report, ThisPlan
+from skerry.grants.messages import ALONE, Call, Grant, Report, ThisPlan
 from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
 
@@ -17,6 +18,7 @@ _REPEAT_S = 0.2
 _LOSSY_S = 5.0  # for so long after a request was lost, a step is spent on repeating the next in time
 _ANSWER_S = 0.8  # after this it creeps, and no longer waits for owners until one has answered
 _TURN_S = 1.5  # likewise, for a crossing that seems free while its owner says that another is passing
+_KNOT_S = 5.0  # in place of that on tracks, where a passage and a creep both take longer
 
 
 class _Request(NamedTuple):
@@ -35,7 +37,7 @@ class Passages:
         self._request: _Request | None = None
         self._in_line: int | None = None  # the request that an owner has last told to wait
         self._hears_owners = True
-        self._lost_at = -inf
+        self._lost_at = self._kept_until = -inf
         self._was_wary = False  # in the last step that it has released
 
     @property
@@ -79,15 +81,25 @@ class Passages:
             if now < request.said_at + _REPEAT_S:
                 return
         self.withdraw()
-        if limits.step(*step).needs_a_grant:
-            number = self._holder.ask(step[1], limits.floor.ground.heading_after(*step))
+        if (limit := limits.step(*step)).needs_a_grant:
+            if limit.crossing is None:
+                number = self._holder.ask(step[1], limits.floor.ground.heading_after(*step))
+            else:
+                number = self._holder.ask(limit.crossing, ALONE)
             if number is not None:
                 self._request = _Request(step, number, request.since if request else now, now)
                 self.has_news, self._lost_at = True, now if request else self._lost_at
                 if self._hears_owners and now < self._lost_at + _LOSSY_S:
                     self._alarm.is_past(now + _REPEAT_S)
 
+    def do_without(self) -> None:
+        """The next step is not due, or not free. A vehicle that is in a crossing keeps its grant for a while."""
+        base = self._base
+        if not (len(base.way) > base.steps + 1 and self._asked() and self._alarm.now < self._kept_until):
+            self.withdraw()
+
     def withdraw(self) -> None:
+        self._kept_until = -inf
         if self._request:
             self._holder.withdraw(self._request.number)
             self._request, self.has_news = None, True
@@ -100,7 +112,7 @@ class Passages:
         if not (request := self._asked()) or not self._hears_owners:
             return -inf
         if request.number == self._in_line:
-            return max(request.since, free_since) + _TURN_S
+            return max(request.since, free_since) + (_KNOT_S if self._base.limits.floor.tracks else _TURN_S)
         return request.since + _ANSWER_S
 
     def release(self) -> None:
@@ -108,8 +120,10 @@ class Passages:
         base, request = self._base, self._asked()
         step = base.limits.step(*base.next_step)
         number: int | None
+        goes_on = False
         if request and self._holder.is_granted(request.number):
             number, profile, self._request = request.number, step.granted, None
+            goes_on = step.crossing is not None and self._goes_on(step.crossing)
         else:
             self._hears_owners &= request is None or request.number == self._in_line
             self.withdraw()
@@ -118,8 +132,16 @@ class Passages:
         base.add_step(profile, is_crossed=step.is_crossed)
         self._was_wary = number is None and (self._beacons.terms.crawls or not self._holder.is_ready)
         if number is not None:
-            is_ordered = self._holder.order(number, base.last_point)
+            is_ordered = self._holder.order(number, base.last_point, goes_on=goes_on)
             assert is_ordered
+        if request and goes_on:
+            self._request, self._kept_until = request._replace(step=base.next_step), self._alarm.now + _KNOT_S
+
+    def _goes_on(self, crossing: Cell) -> bool:
+        """Whether the way needs this crossing's grant again after the next step, before it has left it."""
+        base = self._base
+        steps = (base.limits.step(*step) for step in pairwise(base.way[base.steps + 1 :]))
+        return any(step.needs_a_grant for step in takewhile(lambda step: step.crossing == crossing, steps))
 
     def _asked(self) -> _Request | None:
         return self._request if self._request and self._request.step == self._base.next_step else None

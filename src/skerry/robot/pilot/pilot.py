@@ -47,6 +47,7 @@ class Pilot:
         self._spoke_of: tuple[object, ...] = ()
         self._wanted: tuple[Cell, Cell] | None = None  # the step that is due, and not yet released
         self._needs_since = self._free_since = inf  # that step
+        self._is_free = False  # it waits for nothing but a grant
 
     @property
     def due(self) -> float:
@@ -127,10 +128,11 @@ class Pilot:
         spare_s = self._release(cell, progress) if is_ready else inf
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf
-        if spare_s < _ASKS_S and (not standstills.barred_before or self._free_since < inf):
+        is_free = self._is_free if self._wanted else not standstills.barred_before
+        if spare_s < _ASKS_S and (is_free or not (base.limits.floor.tracks or standstills.barred_before)):
             self._passages.ask()
         else:
-            self._passages.withdraw()
+            self._passages.do_without()
         base.send()
         if not base.is_over:
             alarm.is_past(now + _DRIVING_S)
@@ -188,6 +190,7 @@ class Pilot:
         base, now, neighbours, passages = self._base, self._alarm.now, self._neighbours, self._passages
         if self._wanted != (origin, cell):
             self._wanted, self._needs_since, self._free_since = (origin, cell), now, inf
+        self._is_free = False
         if self._standstills.yields(cell):
             return False
         follows = base.limits.speeds.scanner.warning_field  # or else a slow one ahead would stop it hard
@@ -207,6 +210,7 @@ class Pilot:
             and neighbours.come_sooner(cell, origin, self._needs_since, now)
         ):
             return False
+        self._is_free = True
         passages.ask()
         return passages.is_granted() or self._alarm.is_past(passages.waits_until(self._free_since))
 
