@@ -8,13 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.floors.floor import parse_floor
+from skerry.model.equipment import Equipment
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind
 from skerry.model.ports import UNKNOWN_PARCEL, Label, Transfer
 from skerry.runtime.drivers.bench_chassis import BenchChassis
 from skerry.transfer import ChassisVehicle, InterlockedChute
 from skerry.transfer.hardware import Lift, Sensed
-from skerry.transfer.interlock import Ask, Begun, Go, Ticket
+from skerry.transfer.interlock import Ask, Begun, Go, Resume, Ticket
+from skerry.transfer.withdrawal import PAUSE_S
 from tests.contexts import context_of
 from tests.runtime.transfer_site import Memory
 
@@ -31,6 +33,7 @@ class Body(BenchChassis):
     """The vehicle itself, which outlasts its robot's process."""
 
     def __init__(self, positions):
+        self.reads_labels = False
         super().__init__(FLOOR, FLOOR.cell_of(HOME), 2.0, HANDLING_S)
         self.on, self.in_the_chute, self.rejected = [None] * positions, [], []
         self.made, self.wrong_position, self.blind, self.names_positions = set(), None, (), True
@@ -41,7 +44,10 @@ class Body(BenchChassis):
             self.make(aim)
         if not self.names_positions:
             return replace(pose, loaded=any(self.on))
-        sensed = (Sensed(None if n in self.blind else bool(one)) for n, one in enumerate(self.on))
+        labels = [label(one) if one and self.reads_labels else None for one in self.on]
+        sensed = (
+            Sensed(None if n in self.blind else bool(one), "", labels[n]) for n, one in enumerate(self.on)
+        )
         return replace(pose, positions=tuple(sensed))
 
     def make(self, lift):
@@ -81,9 +87,8 @@ class Rig:
         self.start()
 
     def _context(self, node):
-        return context_of(
-            node, FLOOR, HANDLING_S, b"key", self._random, float, Mock(), load_positions=self.planned
-        )
+        site = {"load_positions": self.planned, "equipment": Equipment(berths=2)}
+        return context_of(node, FLOOR, HANDLING_S, b"key", self._random, float, Mock(), **site)
 
     def start(self):
         dock = SimpleNamespace(send=lambda to, signal: self._on_the_way.append((to, signal)))
@@ -96,7 +101,7 @@ class Rig:
             self.chute.advance(self.now)
             while self._on_the_way:
                 to, signal = self._on_the_way.pop(0)
-                if port := self.vehicle if to == ROBOT else self.chute:
+                if port := {ROBOT: self.vehicle, EJECT: self.chute}.get(to):
                     port.on_signal(signal, self.now)
             for self.state in self.vehicle.step(self.now) if self.vehicle else ():  # noqa: B020
                 pass
@@ -172,6 +177,11 @@ def test_it_takes_parcels_of_one_belt_only_and_none_twice():
     assert not rig.drive_to(OTHER_BELT).begin_pick("B", OTHER_BELT)
 
 
+def test_it_takes_no_parcel_once_a_chute_may_have_been_told_that_no_others_are_aboard():
+    rig = Rig().pick("A").drive_to(EJECT).drive_to(HOME)
+    assert (rig.state.room, rig.begin_pick("B")) == (0, False)
+
+
 @pytest.mark.parametrize("why", ["the plan", "its driver", "a position with no sensor", "a blind stand"])
 def test_what_gives_a_vehicle_one_position(why):
     rig = Rig(2, planned=1 if why == "the plan" else 2)
@@ -211,6 +221,22 @@ def test_a_pick_that_is_left_in_doubt_costs_no_other_parcel():
     assert rig.begin_drop("A") and rig.is_delivered("A")
 
 
+@pytest.mark.parametrize(("has_left", "aboard"), [(False, ["A", ""]), (True, [""])])
+def test_a_late_pick_costs_the_others_only_if_its_parcel_may_lie_on_them(has_left, aboard):
+    """Its belt has several berths, and either withdraws the loading, or has seen a parcel leave."""
+    rig = Rig().pick("A")
+    assert rig.begin_pick("B", may_withdraw=True)
+    rig.run(0.2)
+    rig.body.make(rig.vehicle._file.deck.lift)
+    rig.body.on[1] = None if has_left else "B"
+    rig.now += PAUSE_S
+    rig.run(0.2)
+    end = rig.vehicle.end
+    end.answer(HOME, Resume(end.recheck.nonce, is_ordered=has_left, has_left=has_left))
+    rig.run(3)
+    assert list(rig.aboard.values()) == aboard
+
+
 def test_a_rejected_parcel_is_reported_with_its_own_loading():
     rig = Rig().pick("A", loading=1).pick("B", loading=2).drive_to(EJECT)
     rig.vehicle.reject("A")
@@ -237,6 +263,44 @@ def test_an_unexplained_change_puts_every_parcel_in_doubt(change, restarts):
     assert not (rig.begin_drop("A") and rig.is_delivered("A", within_s=5))
     rig.run(6)
     assert set(rig.aboard.values()) == {UNKNOWN_PARCEL.task} and not rig.body.in_the_chute
+
+
+def test_a_sensor_that_fails_on_the_way_puts_every_parcel_in_doubt():
+    rig = Rig().pick("A", "B")
+    rig.body.blind = [1]
+    rig.run(6)
+    assert set(rig.aboard.values()) == {UNKNOWN_PARCEL.task}
+
+
+def test_a_driver_that_no_longer_has_a_parcels_position_does_not_deliver_it():
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    assert rig.begin_drop("A") and rig.is_delivered("A")
+    rig.body.names_positions, rig.body.on[1] = False, None
+    rig.run(0.2)
+    assert not rig.begin_drop("B")
+
+
+@pytest.mark.parametrize("shows", ["nothing of its own position", "both positions empty"])
+def test_a_drop_counts_only_if_the_sensors_show_which_parcel_has_left(shows):
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    rig.body.wrong_position = 1
+    assert rig.begin_drop("A")
+    rig.body.make(rig.vehicle._file.deck.lift)
+    if shows == "both positions empty":
+        rig.body.on[0] = None
+    else:
+        rig.body.blind = [0]
+    assert not rig.is_delivered("A")
+
+
+def test_a_parcel_that_has_vanished_keeps_no_other_from_the_reject_lane():
+    rig = Rig().pick("A", "B").drive_to(EJECT)
+    rig.body.on[1] = None
+    rig.run(6)
+    for _ in "AB":
+        rig.vehicle.reject(UNKNOWN_PARCEL.task)
+        rig.run(2)
+    assert (rig.body.rejected, rig.aboard, rig.state.room) == (["A"], {}, 2)
 
 
 def test_a_sensor_may_flicker():
@@ -268,8 +332,23 @@ def test_a_drop_from_the_wrong_position_delivers_nothing_though_the_chute_counts
     if "restarts" in robot:
         rig.start()
     assert not rig.is_delivered("A") and rig.body.in_the_chute == ["B"]
-    assert robot == "stays down" or set(rig.aboard.values()) == {UNKNOWN_PARCEL.task}
-    assert rig.state.dropped is None
+    if robot != "stays down":  # its chute hears that B may be anywhere, and turns it away
+        assert (rig.aboard, rig.state.dropped) == ({0: UNKNOWN_PARCEL.task, 1: "B"}, None)
+        assert Evidence.MISTAKEN in rig.state.loads[1].evidence and not rig.begin_drop("B")
+
+
+def test_a_scanner_saves_the_parcels_that_a_wrong_drop_has_not_touched():
+    rig = Rig(3).pick("A", "B", "C").drive_to(EJECT)
+    rig.body.wrong_position, rig.body.reads_labels = 1, True
+    assert rig.begin_drop("A") and not rig.is_delivered("A", within_s=20)
+    rig.body.wrong_position = None
+    assert rig.aboard == {0: UNKNOWN_PARCEL.task, 1: "B", 2: "C"}
+    assert rig.begin_drop("C") and rig.is_delivered("C")
+    for task in ("B", UNKNOWN_PARCEL.task):
+        rig.vehicle.reject(task)
+        rig.run(2)
+        assert rig.state.rejected is None
+    assert (rig.body.in_the_chute, rig.body.rejected, rig.aboard) == (["B", "C"], ["A"], {})
 
 
 @pytest.mark.parametrize("is_pushed_clear", [False, True])

@@ -4,10 +4,10 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from math import inf
 
-import numpy as np
-
-from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Station
+from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Robot, Station
+from skerry.client.site_problems import wait_in_words
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
+from skerry.console.tally import Tally
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import Trends, trends
 from skerry.floors.floor import Cell
@@ -52,14 +52,15 @@ def frame_of(
     t: float,
     floor: FloorPlan,
     status: HubStatus,
-    entries: Sequence[TaskEntry],
+    open_entries: Sequence[TaskEntry],
+    tally: Tally,
     unread: list[str],
     age_s: float,
 ) -> Frame:
     stations = _stations_of(floor.inducts, status)
-    on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
+    on_belts = [entry for entry in open_entries if entry.task.state in (State.WAITING, State.CLAIMED)]
     queues = {**Counter(entry.task.induct for entry in on_belts), **dict.fromkeys(unread, UNKNOWN)}
-    saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
+    saved, picked_up, delivered = tally.times
     figures = Trends(None, [], []) if unread else trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
     robots, ejects, labelled = status.robots, status.ejects, NodeLabels(floor.labels).in_text
     cell_of = _cell_finder(floor)
@@ -81,6 +82,9 @@ def frame_of(
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
         alerts=[_alert_of(alarm, labelled) for alarm in status.alarms[:LISTED]],
+        orders=status.orders,
+        notes={robot.name: list(map(labelled, notes)) for robot in robots if (notes := _notes_on(robot))},
+        waits=[(robot.name, cell_of(robot.waits_at)) for robot in robots if robot.waits_at],
         news_age_s=age_s,
         unread=unread,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
@@ -102,6 +106,11 @@ def steps_of(entry: TaskEntry, labels: NodeLabels) -> Iterator[Step]:
         yield Step(ended, f"delivered at {labels.label(task.eject)}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
+
+
+def _notes_on(robot: Robot) -> list[str]:
+    sent, unheard = robot.sent_to and f"sent to {robot.sent_to}", "has not heard the last order"
+    return list(filter(None, [wait_in_words(robot), sent, unheard * robot.lacks_orders]))
 
 
 def _alert_of(alarm: Alarm, labelled: Callable[[str], str]) -> Alert:
@@ -129,12 +138,6 @@ def _out_of_service(stations: Sequence[Station], status: HubStatus) -> list[str]
 def _view_of(eject: Eject) -> ChuteView:
     state = ", ".join(filter(None, ["closed" * eject.closed, eject.condition]))
     return ChuteView(state, eject.full, eject.drained)
-
-
-def _times(entry: TaskEntry) -> tuple[float, float, float]:
-    """A parcel whose arrival has no time has no belt wait either."""
-    delivered = entry.ended if entry.task.state is State.DELIVERED else inf
-    return entry.saved, entry.picked_up if entry.saved < inf else inf, delivered
 
 
 def _state_of(station: Station) -> StationState:

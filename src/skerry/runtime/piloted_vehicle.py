@@ -25,14 +25,17 @@ _BEACON_S = 1.0
 
 
 class PilotedChassis:
-    def __init__(self, context: NodeContext, chassis: Chassis, pilot: Pilot) -> None:
+    def __init__(
+        self, context: NodeContext, chassis: Chassis, pilot: Pilot, *, is_planned: bool = True
+    ) -> None:
+        """Traffic control that is not planned has been added by this robot, and perhaps by no station."""
         if not isinstance(chassis, OrderTaker):
             raise BadInput(
                 "this robot's driver can't release a base with speed limits, so nothing would keep its "
                 "vehicle from others. Give it another driver. If the vehicles steer round each other, "
                 "take this table out of the plan, and set equipment.steers_round"
             )
-        self.pilot = pilot
+        self.pilot, self._is_planned = pilot, is_planned
         self._context, self._chassis = context, chassis
         self._wanted: Route | Cell | None = None
         self._progress: Progress | None = None
@@ -42,7 +45,10 @@ class PilotedChassis:
         return min(self._chassis.speed_m_s, self.pilot.top_m_s)
 
     def fault(self) -> VehicleFault | None:
-        return self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
+        fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
+        if not (fault or self._is_planned or self.pilot.is_confirmed):
+            return VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN
+        return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 
     def on_plan(self, context: NodeContext) -> None:
         self._chassis.on_plan(context)
@@ -106,7 +112,13 @@ class PilotedVehicle(ChassisVehicle):
         assert isinstance(self._chassis, PilotedChassis)
         if (due := self._chassis.pilot.due) > now:  # or else the pilot was not asked, and will be
             self.due_at = min(self.due_at, due)
+        if states and self._chassis.pilot.is_marked_off:  # it delivers what it has, and takes no more
+            return [one if one.deck else replace(one, can_lift=False) for one in states]
         return states
+
+    def on_plan(self) -> None:
+        super().on_plan()
+        self._reported = ()  # the mark may have come or gone
 
 
 class BodilessVehicle(ChassisVehicle):

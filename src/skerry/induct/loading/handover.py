@@ -35,6 +35,7 @@ from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
+from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant
@@ -78,8 +79,10 @@ class HandoverControl:
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
-        self._pairing = Pairing(context, auctioneer, self._queue, self._head, loadings.in_doubt)
         self._filling = Filling(context, belt, ledger, berths, loadings, chutes, config)
+        self._pairing = Pairing(
+            context, auctioneer, self._queue, self._head, berths, self._filling, loadings.in_doubt
+        )
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
@@ -140,6 +143,8 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+        if self._context.orders.fleet_is_paused:  # robots may stand at the dock in vain
+            return
         head_waits_for_a_chute = self._head.task and self._queue.obstacle(self._head.task)
         if (robot := self._auctioneer.waiting_in_vain()) is not None and not head_waits_for_a_chute:
             floor = self._context.floor
@@ -147,7 +152,7 @@ class HandoverControl:
                 yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
             else:
                 where = floor.place(floor.cell_of(self._context.me))
-                yield f"its berths are blocked: clear the floor at {where} for {name_of(robot)}"
+                yield f"{BERTHS_BLOCKED}: clear the floor at {where} for {name_of(robot)}"
 
     def asked_of_a_person(self) -> dict[str, int]:
         """The loadings that only a person can put back, each with a number that their word has to name."""
@@ -285,7 +290,9 @@ class HandoverControl:
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
             parcel.count_waiting(
-                tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel), is_stopped=is_unseen
+                0.0 if self._context.orders.has_a_pause else tick_s,
+                is_put_off=is_put_off or is_claimed or self._is_kept(parcel),
+                is_stopped=is_unseen,
             )
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
@@ -331,22 +338,17 @@ class HandoverControl:
             return inf
         if now < (not_before := max(berths.next_free_at, self._pairing.rests_until)):
             return not_before
-        if not (candidates := berths.candidates(now, partial(self._may_load, now))):
+        if not (candidates := berths.candidates(now, partial(self._pairing.may_load, now))):
             return inf
-        most = max(berths.robots[robot].aboard for robot in candidates)
-        fullest = [robot for robot in candidates if berths.robots[robot].aboard == most]
-        if (pair := self._pairing.choose(fullest, now, halted=halted)) is None:
+        if (pair := self._pairing.choose(candidates, now, halted=halted)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
         return self._order(berths.make_award(*pair, now), now)
 
-    def _may_load(self, now: float, robot: NodeId) -> bool:
-        return self._pairing.may_load(robot) and self._filling.may_load(robot, now)
-
     def _still_stands(self, award: Award, now: float) -> bool:
         is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._may_load, now))
+        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._pairing.may_load, now))
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
         return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 

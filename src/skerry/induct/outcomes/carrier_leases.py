@@ -7,6 +7,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
+    an operator has paused the fleet, or any place                          likewise, once that is over
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
@@ -17,7 +18,7 @@ hands, and a station may fail again and again, so each of these has a limit that
 from math import inf
 
 from skerry.floors.next_door import NEXT_DOOR_STAY_S
-from skerry.induct.companions import Companions
+from skerry.induct.companions import Companions, is_aboard
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -101,13 +102,14 @@ class CarrierLeases:
         return self.trips.first_timer(row, self._companions.of(row), now)
 
     def _timer_from(self, station: NodeId, row: Row, now: float) -> CarrierTimer:
-        return self.trips.timer_from(station, row, self._companions.still_aboard(row), now)
+        return self.trips.timer_from(station, row, self._companions.of(row), now)
 
     def _away_s(self, row: Row) -> float:
         return self.trips.away_s(row) + self.rest_of_tour_s(row)
 
     def rest_of_tour_s(self, row: Row) -> float:
-        return self.trips.rest_of_tour_s(row, self._companions.still_aboard(row))
+        """The most that the other parcels aboard may add to its trip, wherever its carrier is."""
+        return self.trips.rest_of_tour_s(row, self._companions.of(row), row.eject)
 
     def renew_companions(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> list[Row]:
         """Its carrier has been at this station. Returns the parcels whose leases that has renewed.
@@ -124,13 +126,10 @@ class CarrierLeases:
                 renewed.append(other)
         return renewed
 
-    def on_late_loading(self, row: Row, now: float) -> None:
-        """Its carrier may still be in the berth with the earlier parcels."""
-        for other, timer in self._leased_companions(row):
-            timer.extend(now + self._away_s(other))
-
     def _leased_companions(self, row: Row) -> list[tuple[Row, CarrierTimer]]:
-        aboard = (other for other in self._companions.still_aboard(row) if other.open and not other.void)
+        aboard = (
+            other for other in self._companions.of(row) if is_aboard(other) and other.open and not other.void
+        )
         return [(other, timer) for other in aboard if (timer := self.timers.get(other.task))]
 
     def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
@@ -179,6 +178,9 @@ class CarrierLeases:
 
     def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
         """A crawl is added to each trip as an emergency stop is, since trips are timed at full speed."""
+        if self._context.orders.has_a_pause:
+            self._hold(now)
+            return
         halted |= self._context.plan_port.crawls
         for task, timer in self.timers.items():
             timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
@@ -188,6 +190,13 @@ class CarrierLeases:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
             if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
                 timer.reach_s = self.trips.reach_s(row)
+
+    def _hold(self, now: float) -> None:
+        """When an operator's pause ends, each carrier has the time for a whole trip from anywhere."""
+        for task, timer in self.timers.items():
+            if (row := self._ledger.rows.get(task)) and row.picked:
+                timer.away_s = timer.away_s or self.trips.away_s(row)
+                timer.extend(now + max(self._config.give_up_s, timer.away_s))
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""
