@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.floors.floor import Floor
 from skerry.induct.loading.handover import HandoverControl
 from skerry.model.tasks import State
 from skerry.net.dock import LONGEST_DWELL_S
@@ -138,3 +139,22 @@ def test_ghosts_and_vehicles_with_holds_or_scanners_all_make_tours(toml):
 def test_a_robot_takes_only_the_parcels_that_its_battery_is_sure_to_last_for():
     site = Hall("[battery]\nrun_s = 300\ncharge_s = 100", charges=[0.45])
     assert site.run(600, site.watch) and site.most < 4 and delivers(site, "abcd", 0)
+
+
+@pytest.mark.parametrize("kind", ["full", "crash"])
+@pytest.mark.parametrize("may_charge", [True, False])
+def test_a_robot_whose_parcels_are_all_blocked_does_not_run_flat(kind, may_charge):
+    """On some floors only an empty vehicle can reach a charger."""
+    rows = ["C" + "." * 19 + "S" + "." * 9 + "E" + "." * 39 + "S"]
+    toml = "fleet = {robots = 1, load_positions = 2, speed_m_s = [1, 1]}\nbattery = {run_s = 600}"
+    with patch.object(Floor, "carriers_may_charge", may_charge):
+        site = SimSite(fleet_setup_of(rows, toml), charges=[0.8])
+        site.run(3)
+        site.save("a", EJECT)
+        site.save("b", EJECT + 1)
+        assert site.run(90, lambda: len(site.physics.parcels.aboard(0)) == 2)
+        for chute in (EJECT, EJECT + 1):
+            fault(site, kind, chute, 900)
+        assert site.run(1500, lambda: not site.physics.carriers(), step_s=10)
+        site.run(100)
+    assert not site.physics.flat
