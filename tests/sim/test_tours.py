@@ -142,17 +142,18 @@ def test_a_robot_takes_only_the_parcels_that_its_battery_is_sure_to_last_for():
 
 
 @pytest.mark.parametrize("kind", ["full", "crash"])
-@pytest.mark.parametrize("may_charge", [True, False])
-def test_a_robot_whose_parcels_are_all_blocked_does_not_run_flat(kind, may_charge):
+@pytest.mark.parametrize(("may_charge", "aboard"), [(True, 2), (False, 2), (False, 1)])
+def test_a_robot_whose_parcels_are_all_blocked_does_not_run_flat(kind, may_charge, aboard):
     """On some floors only an empty vehicle can reach a charger."""
     rows = ["C" + "." * 19 + "S" + "." * 9 + "E" + "." * 39 + "S"]
-    toml = "fleet = {robots = 1, load_positions = 2, speed_m_s = [1, 1]}\nbattery = {run_s = 600}"
+    toml = f"fleet = {{robots = 1, load_positions = {aboard}, speed_m_s = [1, 1]}}\n"
+    toml += "battery = {run_s = 600, idle_share = 1}"
     with patch.object(Floor, "carriers_may_charge", may_charge):
         site = SimSite(fleet_setup_of(rows, toml), charges=[0.8])
         site.run(3)
         site.save("a", EJECT)
         site.save("b", EJECT + 1)
-        assert site.run(90, lambda: len(site.physics.parcels.aboard(0)) == 2)
+        assert site.run(90, lambda: len(site.physics.parcels.aboard(0)) == aboard)
         for chute in (EJECT, EJECT + 1):
             fault(site, kind, chute, 900)
         assert site.run(1500, lambda: not site.physics.carriers(), step_s=10)

@@ -28,6 +28,11 @@ def is_low(context: NodeContext, state: VehicleState) -> bool:
     return _spare(context, state) <= _LOW
 
 
+def cannot_wait(context: NodeContext, state: VehicleState) -> bool:
+    """Too little to wait for a blocked chute, on a floor where it has to be empty to reach a charger."""
+    return not context.floor.carriers_may_charge and is_low(context, state)
+
+
 def must_stand(context: NodeContext, state: VehicleState) -> bool:
     """Too little to keep stepping aside and queueing again, which takes far more than standing."""
     battery = context.equipment.battery
