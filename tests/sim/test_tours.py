@@ -99,6 +99,14 @@ def test_parcels_that_are_all_blocked_take_turns(kind, cleared):
     assert site.run(265, site.drops) and site.drops()[0][1] == cleared
 
 
+def test_a_parcel_that_is_sent_on_gets_a_turn_of_its_own_at_the_new_chute():
+    site = Site()
+    site.load(a=[WEST], b=[EAST, FAR_WEST])
+    fault(site, "full", WEST)
+    fault(site, "full", EAST)
+    assert site.run(180, site.drops) and site.drops() == [("b", FAR_WEST)]
+
+
 @pytest.mark.full
 def test_parcels_whose_chutes_never_answer_all_leave_the_robot():
     site = Site()

@@ -18,11 +18,11 @@ from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.model.strategy import Bidder
 from skerry.robot import spare_charge
 from skerry.robot.course import Course, drop_off
-from skerry.robot.dock_session import DockSession
+from skerry.robot.dock_session import SILENT_S, DockSession
 from skerry.robot.store import RobotStore
 
 _NEAR_S = 10.0  # a parcel's turn begins this far from its chute, since the robot may get no nearer
-_FIRST_TURN_S = 45.0  # a full line that moves takes less
+_STUCK_S = 45.0  # a full line that moves takes less
 _TURN_S = _NEAR_S + ASK_NEXT_DOOR_S + _NEAR_S
 
 
@@ -36,7 +36,8 @@ class Tour:
         self._put_off: list[Course] = []
         self._followed: Course | None = None  # for which the robot last set out
         self._ordered_for = NOBODY  # the first parcel's chute, when the order was last settled
-        self._turn_began_at = inf
+        self._turn_began_at = inf  # when the robot first came near that chute, or was turned back
+        self._came_at = inf  # near it, this time
         self._timed: tuple[tuple[NodeId, ...], float] = (), 0.0  # chutes, and the time from the first on
         self.due = inf
         """When `step` is to be called again, if nothing happens first."""
@@ -72,7 +73,7 @@ class Tour:
         if len(new) > 1:  # the robot has restarted, and the station's order is lost
             self._ordered_for = NOBODY
         if known.isdisjoint(labels):
-            self._followed, self._turn_began_at = self.course, inf
+            self._begin_a_turn()
 
     def on_stops(self, stops: tuple[Stop, ...]) -> None:
         """Follows the station's plan, which may name a parcel that the vehicle has yet to report."""
@@ -88,8 +89,9 @@ class Tour:
         first = self._courses[0]
         if first.chute != self._ordered_for:
             self._put_off = [course for course in self._put_off if course is not first]
+            self._turn_began_at = self._came_at = inf
             self._reorder(state)
-        elif first is self._followed and self._turn_is_over(state, now):
+        elif first is self._followed and self._turn_is_over(state, session, now):
             self._context.recorder.count("robot_put_a_parcel_off")
             blocked = [course for course in self._courses if course.chute == first.chute]
             self._put_off = [course for course in self._put_off if course not in blocked] + blocked
@@ -98,9 +100,12 @@ class Tour:
             return False
         if self._followed and self._followed in self._courses:
             self._followed.on_put_off(session)
-        self._followed, self._turn_began_at = first, inf
+        self._begin_a_turn()
         first.on_taken_up(state, now, asks_here=state.dropped is not None and first in self._put_off)
         return True
+
+    def _begin_a_turn(self) -> None:
+        self._followed, self._turn_began_at, self._came_at = self.course, inf, inf
 
     def _reorder(self, state: VehicleState) -> None:
         """Those that have not been put off come first, in the order that is quickest from here."""
@@ -110,24 +115,27 @@ class Tour:
         self._courses = [untried[stop.task] for stop in stops] + self._put_off
         self._ordered_for = self._courses[0].chute
 
-    def _turn_is_over(self, state: VehicleState, now: float) -> bool:
+    def _turn_is_over(self, state: VehicleState, session: DockSession | None, now: float) -> bool:
         first, floor = self._courses[0], self._context.floor
         other = next((course for course in self._courses if course.chute != first.chute), None)
         if other is None or state.halted:
             return False
         is_turned_back = first.is_waiting or first.neighbour is not None
         is_near = state.goal is not None and state.to_go_s is not None and state.to_go_s < _NEAR_S
-        is_there = is_near or state.cell == floor.cell_of(first.drop_off)
-        if is_turned_back or (is_there and not first.needs_charge):
-            self._turn_began_at = min(self._turn_began_at, now)
-        is_untried = other not in self._put_off
-        if now < (ends_at := self._turn_began_at + (_FIRST_TURN_S if is_untried else _TURN_S)):
-            self.due = ends_at
-            return is_untried and is_turned_back
-        is_free = first.neighbour is None and not first.needs_charge
-        return is_untried or (
-            is_free and spare_charge.affords_a_question(self._context, state, other.drop_off)
-        )
+        if first.is_held_up:
+            self._came_at = inf
+        elif is_near or state.cell == floor.cell_of(first.drop_off):
+            self._came_at = min(self._came_at, now)
+        self._turn_began_at = min(self._turn_began_at, now if is_turned_back else self._came_at)
+        stuck_at, ends_at = self._came_at + _STUCK_S, self._turn_began_at + _TURN_S
+        self.due = min((at for at in (stuck_at, ends_at) if at > now), default=inf)
+        if other not in self._put_off:
+            return is_turned_back or now >= stuck_at
+        # A robot that is on its way to the chute tries it first.
+        is_silent = session is not None and session.station == first.chute and session.silent_s >= SILENT_S
+        is_blocked = first.is_waiting or is_silent or now >= stuck_at
+        is_over = now >= ends_at and is_blocked and not first.needs_charge
+        return is_over and spare_charge.affords_a_question(self._context, state, other.drop_off)
 
     def end(self, state: VehicleState, lift_ends_in_s: float) -> tuple[Cell, float]:
         """Where the deck will be empty, and in how long. The state's `deck` is the first parcel."""
