@@ -7,9 +7,9 @@
 **Cause.** Where tracks overlap, a vehicle that waits on a cell's middle can stand in another's field. Beacons keep a second vehicle out of such a place. Without them a queue drives in, and has to back out from its tail at 0.12 m/s.
 Creeps of 5 to 12 s at oblique junctions also make the navigator take a slow trip for a jam, and leave it.
 
-**What has been done.** Pilots now compare their paths, one grant covers a whole junction, and with no radio they back further out ([2880](../2880-where-vehicles-wait-on-tracks.md)). That ended the deadlocks on racetrack.lif and at the hairpin, but most of the fuzzer's layouts still have a stand of a minute under a load that never ends.
-In those that were traced, a stream kept a vehicle out of a merge, vehicles drove against a lane at a crawl to leave a jam, or a navigator changed its route faster than its vehicle could turn. With no radio, two closed-up queues at a sharp merge can still block each other for good (the floor of seed 37100023).
+**What has been done.** Pilots now compare their paths, one grant covers a whole junction, and with no radio they back further out ([2880](../2880-where-vehicles-wait-on-tracks.md)). That ended the deadlocks on racetrack.lif, but most of the fuzzer's layouts still have a stand of a minute under a load that never ends.
+In those that were traced, a stream kept a vehicle out of a merge, vehicles drove against a lane at a crawl to leave a jam, or a navigator changed its route faster than its vehicle could turn. With no radio, two closed-up queues at a sharp merge can still block each other for good (the floor of seed 37100023), and four vehicles get round a hairpin within 20 minutes in only two runs of six.
 
-**Test.** Seed 37278044 in `tests/pilot/test_open_scanner_seeds.py`.
+**Tests.** Seed 37278044 in `tests/pilot/test_open_scanner_seeds.py`, and the hairpin with no radio in `tests/pilot/test_pilot.py`.
 
 **What might fix it.** Lights for each such place, as two-way passages have, would need no radio. Forks and sharp bends could have owners too, as merges have.

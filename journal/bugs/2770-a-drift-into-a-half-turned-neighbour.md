@@ -15,7 +15,7 @@ It takes tracks whose distance is, within the errors of position, `body_m` and t
 
 **Test.** `tests/pilot/test_close_tracks.py`.
 
-**Fix.** The circle that a vehicle checks has to be wider than its corners sweep, by what a neighbour can drift over one body's length (`Scanner.drift_m`, 1.4 cm by default). **This is a new assumption about the vehicle, and no rule of the pilot.**
+**Fix.** The circle that a vehicle checks has to be wider than its corners sweep, by what a neighbour can drift over one body's length (`Scanner.turn_margin_m`, 1.4 cm by default). **This is a new assumption about the vehicle, and no rule of the pilot.**
 The manual states it, the test bed's vehicle keeps it, and a data sheet whose `front_m` would leave a follower inside that circle is refused. The test bed's circle had a margin of 2 mm, while its other fields had 3 to 25 cm.
 There was no contact in 48 runs on tracks that were 0.84 to 0.87 m apart. The margin covers one pass along the corner, and not a vehicle that shunts to and fro beside one that stays half turned.
 

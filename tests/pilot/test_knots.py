@@ -11,7 +11,7 @@ from tests.pilot.test_pilot import TOML, run, way_between
 
 
 def at_an_obtuse_merge(*names):
-    """A vehicle on each of these tracks, four cells before a junction that has an owner. None hears another."""
+    """A vehicle on each of these tracks, four cells before an owned junction. None hears another."""
     sketch = Sketch()
     places = {"a": 15 + 0j, "b": -8 - 6j, "join": 0j, "out": -10 + 0j, "back": -10 - 16j, "fork": 15 - 16j}
     for name, place in places.items():

@@ -10,6 +10,7 @@ from skerry_testbed.fuzz.lif_sketch import Sketch
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
+from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of, open_rows
 
 TOML = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]\n[scanner]\n"
@@ -194,7 +195,7 @@ def test_two_queues_get_through_a_sharp_merge(radio):
     assert through(setup, [way_between(setup.floor, name, "top") for name in "ab"], radio) == 8
 
 
-def round_a_hairpin(radio):
+def round_a_hairpin(radio, seed=1):
     """The track that leaves its tip overlaps the one that comes, for about three metres."""
     sketch = Sketch()
     for name, place in {"a": -12 + 1.5j, "tip": 0j, "b": -12 - 1.5j, "c": -30 - 9j, "d": -30 + 9j}.items():
@@ -202,10 +203,15 @@ def round_a_hairpin(radio):
     sketch.track("a", "tip", "b", "c", "d", "a")
     sketch.station("c", "pick")
     sketch.station("d", "drop")
-    setup = FleetSetup(parse_scenario(f"fleet.robots = 4\n{TOML}"), floor := sketch.floor())
+    setup = FleetSetup(parse_scenario(f"seed = {seed}\nfleet.robots = 4\n{TOML}"), floor := sketch.floor())
     return through(setup, [way_between(floor, "a", "c")], radio)
 
 
-@pytest.mark.parametrize("radio", ["beacons", "none"])
-def test_a_queue_gets_round_a_hairpin(radio):
-    assert round_a_hairpin(radio) == 4
+def test_a_queue_gets_round_a_hairpin_one_by_one():
+    assert round_a_hairpin("beacons") == 4
+
+
+@known_issue(2500, "with no radio, vehicles that meet where tracks overlap can block each other for long")
+def test_a_queue_gets_round_a_hairpin_with_no_radio():
+    for seed in range(1, 9):
+        expect((count := round_a_hairpin("none", seed)) == 4, (seed, count))

@@ -28,10 +28,10 @@ def line(start, end):
 
 
 class ScannerFloor:
-    def __init__(self, *places, seed=0, accel_m_s2=2.0, **scanner):
+    def __init__(self, *places, seed=0, accel_m_s2=2.0, turn_s=0.5, **scanner):
         """All vehicles face north."""
         cells, speeds = [at(*place).cell for place in places], [1.5] * len(places)
-        body = {"accel_m_s2": accel_m_s2, "turn_s": 0.5}
+        body = {"accel_m_s2": accel_m_s2, "turn_s": turn_s}
         self.fleet = ScannerFleet(OPEN, cells, speeds, Scanner(**scanner), **body, rng=Random(seed))
         self.now, self.blocks = 0.0, []
 

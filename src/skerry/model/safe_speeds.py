@@ -16,7 +16,7 @@ f - L(u) short of it, and the other covers at most D(u) meanwhile. So D(u) + L(u
 **Across a lane,** at an angle a between the two headings. Let x be the distance from the creeper's middle to
 the point where the middles' lines cross. Its two front corners are then x sin a - h (sin a +- cos a) from the
 lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself, but
-for a drift that the margins s and `Scanner.drift_m` cover.
+for a drift that the margins s and `Scanner.turn_margin_m` cover.
 
 1. The creep begins where the nearer corner enters the lane's field, which is h + s from the lane's line.
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
@@ -88,7 +88,7 @@ class SafeSpeeds:
         sheet = self.scanner
         if sheet.order_s[0] > sheet.order_s[1]:
             raise BadInput("scanner.order_s: expected [soonest, latest]")
-        if sheet.front_m <= (least_m := (sheet.sweep_m + sheet.drift_m) / _USED):
+        if sheet.front_m <= (least_m := (sheet.sweep_m + sheet.turn_margin_m) / _USED):
             raise BadInput(
                 f"scanner.front_m: expected more than {least_m:.3f}, since a vehicle could not turn on the "
                 "spot while another has stopped so close behind it"
@@ -137,6 +137,11 @@ class SafeSpeeds:
 
     @property
     def reverse_m_s(self) -> float:
+        """The vehicle also stops within the margin of the circle of one that has just begun to turn."""
+        return min(self._least_m_s, self._covering(self.scanner.turn_margin_m, after_s=0.0))
+
+    @property
+    def _least_m_s(self) -> float:
         """It is a creep for every lane that the vehicle may back into, and lets two back up to each other."""
         behind = replace(self, scanner=structs.replace(self.scanner, front_m=REAR_M))
         return min(REVERSE_M_S, self.creep().limit_m_s, self.against_a_lane_m_s, behind.head_on_m_s)
@@ -144,12 +149,12 @@ class SafeSpeeds:
     def into_a_bend_m_s(self, bend_rad: float) -> float:
         """Another's nose may be at the edge of the path beyond the bend, and must be seen before it."""
         seen_m = _BEND_SHARE * self.scanner.side_m / sin(bend_rad) - self.scanner.body_m / 2
-        return max(self._covering(max(seen_m, 0.0), after_s=0.0), self.reverse_m_s)
+        return max(self._covering(max(seen_m, 0.0), after_s=0.0), self._least_m_s)
 
     def before_a_body_m_s(self, apart_m: float) -> float:
         """For a vehicle that may first see another when their middles are so far apart, at any angle."""
         margin_m = apart_m - self.scanner.body_m * (1 + sqrt(2)) / 2 - self.scanner.front_m
-        return max(self._covering(max(margin_m, 0.0), after_s=0.0), self.reverse_m_s)
+        return max(self._covering(max(margin_m, 0.0), after_s=0.0), self._least_m_s)
 
     @property
     def head_on_m_s(self) -> float:

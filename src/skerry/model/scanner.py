@@ -34,10 +34,10 @@ class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return self.body_m * (sqrt(2) - 1) / 2
 
     @property
-    def drift_m(self) -> float:
-        """By so much a vehicle may drift towards a corner that is beside it, where its scanner doesn't look.
-        So the circle that a vehicle checks before a turn has to be this much wider than its corners sweep."""
-        return min(DRIFT * self.body_m, 2 * self.position_error_m)
+    def turn_margin_m(self) -> float:
+        """The circle that a vehicle checks before a turn is this much wider than its corners sweep. By so
+        much another may drift towards a corner that is beside it, where its scanner doesn't look."""
+        return DRIFT * self.body_m
 
 
 class ScannerSettings(Scanner, frozen=True, kw_only=True):

@@ -53,7 +53,7 @@ class ScannerFleet:
         self._build = build = Build(scanner, accel_m_s2, turn_s)
         self._tick_s = build.tick_s
         self._longest_stop_m = build.stopping_m(max(speeds_m_s))
-        self._squares = Squares(scanner.body_m, len(cells), scanner.drift_m)
+        self._squares = Squares(scanner.body_m, len(cells), scanner.turn_margin_m)
         self._tick = 0  # the next to run
         self._frozen = False
         self._awake: list[Member] = []

@@ -83,7 +83,7 @@ class Clearance:
             return []
         half_m, error_m = scanner.body_m / 2, 2 * scanner.position_error_m
         size = complex((length_m + scanner.front_m + error_m) / 2, half_m + scanner.side_m + error_m)
-        radius_m = half_m + scanner.sweep_m + scanner.drift_m + error_m
+        radius_m = half_m + scanner.sweep_m + scanner.turn_margin_m + error_m
         before = [cell for cell in limits.neighbours(origin) if cell != goal]
         turns = not before or any(limits.turns(cell, origin, goal) for cell in before)
         reach_m, cells = length_m + scanner.front_m + 2 * radius_m + scanner.side_m, []

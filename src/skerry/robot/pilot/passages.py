@@ -93,7 +93,7 @@ class Passages:
                     self._alarm.is_past(now + _REPEAT_S)
 
     def do_without(self) -> None:
-        """The next step is not due, or not free. A vehicle that is in a crossing keeps its grant for a while."""
+        """The next step is not due, or not free. A vehicle inside a crossing keeps its grant for a while."""
         base = self._base
         if not (len(base.way) > base.steps + 1 and self._asked() and self._alarm.now < self._kept_until):
             self.withdraw()
