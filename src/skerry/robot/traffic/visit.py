@@ -22,8 +22,9 @@ from skerry.robot.traffic.errands import Errand
 from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
-_FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
-_CUT_IN_CELLS = 30  # before the bay
+_ENTRIES = (4, 7)
+"""A robot joins a belt's line at one of these places, by lot. Turning in takes it longer than the berths need
+for a parcel, so one entry would starve them, and so would robots that drive into a berth from the side."""
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
 _AT_THE_TAIL_S = 2.0
@@ -41,21 +42,21 @@ _STILL_IN_A_LANE_S = 20.0
 class Visit(Errand):
     """To any berth of a station."""
 
-    def __init__(self, driver: Driver, context: NodeContext, bay: Bay, *, may_cut_in: bool) -> None:
-        """One that `may_cut_in` drives straight into a belt's berth, if a parcel waits for it there."""
+    def __init__(self, driver: Driver, context: NodeContext, bay: Bay) -> None:
         super().__init__(driver, context, bay.berths[0])
         self._bay = bay
         straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
-        self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
+        self._entry = self._way[-1]
+        if bay.is_off_the_road and bay.line:
+            self._entry = bay.line[: driver.random.randint(*_ENTRIES)][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
         self._passes_the_line = False
         self._awaited_at = self._in_berth_at = inf
         self.met_a_backlog = False
         """It was awaited, and still had to queue behind a robot that had no berth."""
-        self._may_cut_in = bay.is_off_the_road and may_cut_in
 
     @property
     def is_short_of_its_line(self) -> bool:
@@ -74,8 +75,6 @@ class Visit(Errand):
             driver.move_up([driver.here])
         elif driver.stands and driver.here in self._bay.line:
             driver.move_up(self._way[self._way.index(driver.here) :])
-        elif self._may_cut_in and self.turns.awaited:
-            self._cut_in()
         else:
             if self.turns.awaited and self._way[0] in driver.obstacles.staying:
                 self._aim(tries_the_head=True)
@@ -100,8 +99,6 @@ class Visit(Errand):
             return None
         if driver.blocker in self._bay.cells and self._passes_from is None:
             return self._refused()
-        if self._may_cut_in and self.turns.awaited and driver.ahead(_CUT_IN_CELLS) is None:
-            self._cut_in()
         driver.get_round()
         return None
 
@@ -116,14 +113,10 @@ class Visit(Errand):
     def _pace(self) -> Pace:
         return replace(self._driver.pace, handling_s=self._context.handling_s)
 
-    def _cut_in(self) -> None:
-        self._may_cut_in, berth = False, self._bay.berths[0]
-        self._driver.head_for(berth, (*self._way[:-1], berth))
-
     def _refused(self) -> Manoeuvre | None:
         """The place at which it meant to join is taken."""
         driver, tail = self._driver, self._way[0]
-        self._may_cut_in = self._passes_the_line = False
+        self._passes_the_line = False
         if driver.blocker != tail:
             for cell in driver.road_map.floor.ways_out(driver.here):
                 if cell in self._bay.line and not driver.has_seen(cell) and driver.here not in self._way:
