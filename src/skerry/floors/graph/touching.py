@@ -83,20 +83,18 @@ class _Standoffs:
         points = self._points
         if one not in self._ways_out(mine) or other not in self._ways_out(its):
             return False
-        if any(len(self.neighbours(cell)) > 2 for cell in {mine, its} - {one, other}):
-            return False
-        steps = self._steps_between(one, other)
-        if max(self._steps_between(mine, other), self._steps_between(its, one)) >= steps:
+        if not (self._leads_to(one, mine, other) and self._leads_to(other, its, one)):
             return False
         turn = (points[mine] - points[one]) * (points[its] - points[other]).conjugate()
         return turn.real <= abs(turn) / 2
 
-    def _steps_between(self, one: Cell, other: Cell) -> int:
-        seen, ring, steps = {one}, {one}, 0
-        while other not in ring and steps < _FURTHEST:
-            ring = {near for cell in ring for near in self.neighbours(cell)} - seen
-            seen, steps = seen | ring, steps + 1
-        return steps
+    def _leads_to(self, behind: Cell, cell: Cell, goal: Cell) -> bool:
+        """Whether the track with this step does, before it comes to a junction."""
+        for _ in range(_FURTHEST):
+            if cell == goal or len(around := self.neighbours(cell)) != 2:
+                break
+            behind, cell = cell, around[around[0] == behind]
+        return cell == goal
 
 
 def _too_close(points: Points, levels: _Numbers, steps: _Numbers) -> Iterator[tuple[Cell, Cell]]:
