@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skerry.admin.locations import check_zone
 from skerry.admin.site_floor import site_floor
 from skerry.admin.uniqueness import check_nothing_is_shared
+from skerry.fleet_orders.places import check_places
 from skerry.floors.floor import Floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
@@ -30,7 +31,7 @@ LINKS = {
 }
 LETTERS = {"induct": "E", "eject": "S"}
 _OPTIONAL = {
-    "robot": ("capabilities",),
+    "robot": ("capabilities", "load_positions"),
     "induct": ("zone", "heading_deg"),
     "eject": ("closed", "zone", "heading_deg"),
     "mirror": ("zone",),
@@ -50,6 +51,8 @@ def read_draft(path: Path) -> Draft:
             nodes[node] = replace(_member(prefix_of(node), typed, floor), public_key=_public_key(name, typed))
     with blaming(path, "floor.closed"):
         layout = _layout(floor, [aisle for aisle in site.floor.closed if not isinstance(aisle, str)])
+    with blaming(path, "places"):
+        check_places(site.places, floor)
     tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
     draft = Draft(layout, nodes, _settings(site, path), tokens, edited_from=site.edited_from)
     with blaming(path):
@@ -93,7 +96,8 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     member = replace(
         member, heading_deg=table.heading_deg, label=check_label(table.label) if table.label else ""
     )
-    return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
+    capabilities = tuple(sorted(map(check_capability, set(table.capabilities or ()))))
+    return replace(member, capabilities=capabilities, load_positions=table.load_positions or 1)
 
 
 def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_path: Path) -> None:
@@ -141,6 +145,7 @@ def _settings(site: SiteFile, path: Path) -> Settings:
         induct=site.induct,
         eject=site.eject,
         switched_off=tuple(map(name_of, off)) or UNSET,
+        places=dict(sorted(site.places.items())) or UNSET,
     )
     config_of(settings, {}, path)
     return settings

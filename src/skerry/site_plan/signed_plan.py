@@ -25,11 +25,12 @@ from skerry.floors.map_file import PLAIN
 from skerry.migration import unsealed_plan
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import Capabilities
-from skerry.model.equipment import Equipment
+from skerry.model.equipment import Equipment, LoadPositions
 from skerry.model.errors import BadInput
 from skerry.model.formats import FORMAT, check_level
 from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
+from skerry.model.standing_orders import Area
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
@@ -61,6 +62,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     zone: str = ""  # a station's (see `ledger/zones.py`)
     label: str = ""  # see `model/node_labels.py`
     former_labels: tuple[str, ...] = ()  # a draft has none: `successor` carries them on
+    load_positions: LoadPositions = 1  # a robot's
 
     @property
     def removed(self) -> bool:
@@ -95,6 +97,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     eject: Mapping[str, Any] = {}
     # A person's word that these robots are switched off, and that their vehicles can't move (docs/grants.md).
     switched_off: tuple[str, ...] | UnsetType = UNSET
+    places: Mapping[str, Area] | UnsetType = UNSET  # that can be paused, or to which robots can be sent
 
     @property
     def has_scanners(self) -> bool:
@@ -195,6 +198,11 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     def capabilities(self) -> Capabilities:
         robots = self.existing(Kind.ROBOT).items()
         return Capabilities(self.capability_bits, {robot: member.capabilities for robot, member in robots})
+
+    def load_positions(self) -> dict[NodeId, int]:
+        """Of the robots that have several."""
+        robots = self.existing(Kind.ROBOT).items()
+        return {robot: member.load_positions for robot, member in robots if member.load_positions > 1}
 
     def headings_deg(self) -> dict[NodeId, float]:
         return {node: one.heading_deg for node, one in self.nodes.items() if one.heading_deg is not None}

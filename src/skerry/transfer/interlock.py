@@ -78,6 +78,7 @@ class Ticket(Struct, frozen=True, tag=True, array_like=True):
 class Held(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     hold: bytes | None  # None: it isn't there, or not ready
+    has_others: bool = False  # other parcels are aboard, and a chute's sensor can't tell which one it gets
 
 
 class Confirm(Struct, frozen=True, tag=True, array_like=True):
@@ -122,6 +123,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: Evidence = Evidence.NONE  # that a lift which it has made has moved anything
     is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
+    other_name: str = ""  # its own name for what it has picked, if that is not the label's barcode
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):
@@ -148,6 +150,7 @@ class Clear(Struct, frozen=True, tag=True, array_like=True):
     """It also answers the `Go` of a drop that the vehicle can no longer make."""
 
     nonce: bytes
+    has_kept_the_others: bool = False  # that drop has taken no other parcel than its own
 
 
 class RollCall(Struct, frozen=True, tag=True, array_like=True):

@@ -3,7 +3,7 @@
 import logging
 import re
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from random import Random
 from typing import Annotated, Literal, get_args
@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from skerry.floors.floor import Floor, read_floor
 from skerry.floors.lif import LifFile, LifOptions, is_lif
-from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
+from skerry.model.equipment import BatteryModel, Equipment, LoadPositions, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import CAPACITY, Kind
 from skerry.model.scanner import Scanner, ScannerSettings
@@ -84,6 +84,8 @@ class FleetSpec(_Table, frozen=True):
     accel_m_s2: Amount = 0.0
     turn_s: Amount = 0.0
     oversize_share: Share = 0.0
+    load_positions: LoadPositions = 1
+    multi_load_share: Share = 1.0
 
 
 class BatterySpec(BatteryModel, frozen=True, kw_only=True):
@@ -277,9 +279,14 @@ def read_scenario(path: Path, seed: int | None = None) -> Scenario:
 
 def parse_scenario(text: str, source: str = "scenario") -> Scenario:
     try:
-        scenario = msgspec.convert(tomllib.loads(text), Scenario)
+        return scenario_of(tomllib.loads(text), source)
     except tomllib.TOMLDecodeError as error:
         raise BadInput(f"{source}: expected TOML: {error}") from None
+
+
+def scenario_of(tables: Mapping[str, object], source: str) -> Scenario:
+    try:
+        scenario = msgspec.convert(tables, Scenario)
     except msgspec.ValidationError as error:
         raise BadInput(f"{source}: {_explain(str(error))}") from None
     for key, expected in _contradictions(scenario):
@@ -322,6 +329,8 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "floor.tile", "[1, 1] with a LIF layout"
     if scenario.fleet.speed_m_s[0] > scenario.fleet.speed_m_s[1]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
+    if scenario.traffic and scenario.fleet.speed_m_s[0] < 0.01:
+        yield "fleet.speed_m_s", "at least 0.01 with [traffic], since lights are timed for the slowest"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
     if stand := scenario.stand:

@@ -33,7 +33,7 @@ class Standstills:
         self.barred_before: dict[Cell, float] = {}
         """Each cell with when that was last so. It is emptied once the vehicle gets to another cell."""
         self.barred_since = inf
-        self.moved_at = self.made_room_at = -inf
+        self.moved_at = -inf
         self._context, self._base, self._passages, self._alarm = context, base, passages, alarm
         self._cancelled_at = self._yields_until = -inf
         self._restarts_at = -inf  # after a protective stop
@@ -92,7 +92,7 @@ class Standstills:
             and (behind := base.cell_behind(cell, progress)) is not None
         ):
             self._back_away_from(cell)
-            base.way, self.made_room_at = [behind, *base.way], now
+            base.way = [behind, *base.way]
 
     def _find_the_way(self, cell: Cell, progress: Progress) -> None:
         """For a vehicle that has no order left. It may be anywhere."""
@@ -111,7 +111,7 @@ class Standstills:
         self.backs = (self.backs or is_sent_back) and base.can_back_up(behind, progress)
         if self.backs:
             base.way = base.onward_from(behind)
-            base.add_reverse()
+            base.add_reverse(cell)
         elif self._closes_up:
             base.way, self._closes_up = base.onward_from(ahead), False
             base.add_closing_up()
@@ -125,7 +125,7 @@ class Standstills:
         behind, ahead = base.ends_of_its_step(cell, progress)
         if behind == ahead:
             if alarm.is_past(since + _BARRED_S):
-                self._on_held_up(cell)
+                self._on_held_up(cell, progress)
         elif self.backs:
             if alarm.is_past(since + _BACKS_FOR_S * self._patience):
                 self.cancel()
@@ -137,12 +137,13 @@ class Standstills:
         elif alarm.is_past(since + _BARRED_S):
             self._on_nearly_there(ahead)
 
-    def _on_held_up(self, cell: Cell) -> None:
+    def _on_held_up(self, cell: Cell, progress: Progress) -> None:
         """It keeps one step released, so that it goes on as soon as the way is clear."""
         base = self._base
         if not self.backs:
             self.barred_before |= dict.fromkeys(base.onward_from(cell)[1:2], self._alarm.now)
-        if base.steps > 1 or base.way[0] != cell or self.backs or base.holder.delays_a_call:
+        is_one_step = base.steps <= 1 and base.way[0] == cell and not self.backs
+        if not is_one_step or base.holder.delays_a_call or base.would_swing_out(progress):
             self.cancel()
         elif not self.is_held_up:
             self.is_held_up = True
