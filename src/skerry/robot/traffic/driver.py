@@ -3,8 +3,8 @@
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
 dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 5t
 seconds, which fade once that cell is out of sight. It plans again and again while it is blocked, so it first
-waits and then changes lanes. It drives against a lane only as the last resort: if `obstacles` says that the
-other stays, or if it has tried for half a minute to get out of a jam.
+waits and then changes lanes. It drives against a lane only to get out of a jam, or if `obstacles` says that
+the other stays.
 Random waits keep two robots from mirroring each other for ever.
 """
 
@@ -32,7 +32,7 @@ _PARKED_REMEMBERED_S = 200.0
 _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
 _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
-_SHUT_IN_S = 30.0  # of getting nowhere, after which a robot that leaves a jam may drive against a lane
+_SHUT_IN_S = 30.0  # of getting nowhere, before a vehicle with a scanner crawls out of a jam against a lane
 _SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
@@ -254,8 +254,8 @@ class Driver:
     def _is_shut_in(self) -> bool:
         if self.blocker is None:
             return False
-        is_late = self._escapes and self.now > self.trail.since + _SHUT_IN_S
-        return is_late or self.blocker in self.obstacles.staying
+        may_reverse = not self.road_map.is_blind or self.now > self.trail.since + _SHUT_IN_S
+        return (self._escapes and may_reverse) or self.blocker in self.obstacles.staying
 
     @property
     def _cost_per_s(self) -> float:

@@ -22,7 +22,7 @@ from skerry.robot.traffic.driver import Driver
 _LINE = 8  # cells
 _NEAR = 3  # cells before a door, from which a robot goes on green without stopping first
 _HEEDED_S = 900.0
-_LONGEST_WAIT_S = 52.0
+_LONGEST_WAIT_S, _LONGEST_WAIT_IN_FILE_S = 52.0, 30.0  # those behind it there have to get away too
 _TOO_FAR_OFF_S = 40.0  # it doesn't even drive up to a line whose green comes later than this
 _EARLY_S = (10.0, 25.0)  # for a door's green
 _LEGS_AWAY = 8  # the shortest absence that is long enough to park
@@ -121,7 +121,9 @@ class Lights:
         return (self._driver.now - taken_at) / self._light(entry).period_s if mouth == entry.mouth else 0.0
 
     def _may_wait_until(self, at: float) -> bool:
-        return at + self._driver.pace.leg_s <= self._driver.trail.since + _LONGEST_WAIT_S
+        driver = self._driver
+        longest_s = _LONGEST_WAIT_IN_FILE_S if driver.here in driver.road_map.narrow else _LONGEST_WAIT_S
+        return at + driver.pace.leg_s <= driver.trail.since + longest_s
 
     def _come_back(self, entry: Entry, light: Light) -> ComeBack:
         driver = self._driver

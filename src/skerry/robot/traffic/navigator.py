@@ -34,8 +34,9 @@ _REST_KEPT_S = 60.0  # when it is sent to another station
 _JITTER = (0.9, 1.2)
 _AWAY_FROM_A_JAM_S = (6.0, 18.0)
 _PATIENCE_S, _IN_A_CROWD_S = 15.0, 8.0  # of getting nowhere, before a robot that is blocked leaves
+_SLOW_LEG_S = 2.5  # such a vehicle needs half a minute to get out of a crowd
 _A_CROWD = 3  # hold-ups
-_AT_A_BUSY_STATION_S = 6.0  # a crowd there shuts in those that want to leave
+_LEAST_PATIENCE_S = 6.0  # where a crowd soon shuts in those that want to leave
 _BLOCKED_LEGS, _BLOCKED_LEGS_IF_DUE_BACK = 0.1, 2  # leaving could cost it its green
 _DITHERING_S = 25.0  # of getting nowhere, with nobody in its way
 _LEGS_AFTER_A_MEETING = 7
@@ -281,10 +282,13 @@ class TrafficNavigator:
 
 def _patience_s(driver: Driver, manoeuvre: Manoeuvre, *, is_awaited: bool) -> float:
     is_near = isinstance(manoeuvre, Visit) and manoeuvre.is_short_of_its_line
+    is_slow_to_leave = driver.here in driver.road_map.narrow or driver.pace.leg_s > _SLOW_LEG_S
+    if is_slow_to_leave and not driver.road_map.is_blind:
+        return _LEAST_PATIENCE_S
     if not is_awaited:
-        return _AT_A_BUSY_STATION_S if is_near or driver.hold_ups > 1 else _PATIENCE_S
+        return _LEAST_PATIENCE_S if is_near or driver.hold_ups > 1 else _PATIENCE_S
     if is_near and driver.road_map.is_near_a_bottleneck[driver.here]:
-        return _AT_A_BUSY_STATION_S
+        return _LEAST_PATIENCE_S
     return _IN_A_CROWD_S if driver.hold_ups >= _A_CROWD else _PATIENCE_S
 
 

@@ -16,7 +16,7 @@ _LONG_REST_S = 15.0
 _LEGS_TO_START, _LONGER_IF_LATE = 4, 5
 """The longer it has taken to get out of a crowd, the thicker that is, and the longer the rest after it."""
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
-_ROAD_CHOICES = 40  # of the nearest cells of the road
+_ROAD_CHOICES = 150  # of the nearest cells of the road. With fewer, those that rest are a crowd themselves
 _MORE_EACH_SECOND = 4  # choices, by the length of the rest
 _FURTHEST_S = 55.0  # beyond the nearest. That is less than it costs to pass a robot in a passage
 _MOST_TRIES = 8
@@ -121,7 +121,7 @@ class Rest(Manoeuvre):
         cells = [cell for cell in nearby if driver.road_map.floor.apart_m(cell, driver.here) > ACROSS_M]
         cells = cells or nearby[::-1] or [driver.here]
         left_s = self._until - driver.now if self._until < inf else 0.0
-        choices = max(_ROAD_CHOICES, int(_MORE_EACH_SECOND * left_s))
+        choices = _ROAD_CHOICES + int(_MORE_EACH_SECOND * left_s)
         wide = [cell for cell in cells if cell not in driver.road_map.narrow]
         return driver.random.choice((wide or cells)[:choices])
 
