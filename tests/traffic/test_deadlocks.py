@@ -47,7 +47,8 @@ def test_one_of_two_that_come_out_of_dead_ends_and_bar_each_other_makes_way(far_
         sketch.station(name, "drop")
     floor = sketch.floor()
     short, long, junction = cells(floor, "short", "long", "x10")
-    fleet = FleetOnTracks(floor, [short, route(floor, junction, long)[2]])
+    nearest = next(one for one in route(floor, junction, long)[2:] if one not in floor.ground.touching[short])
+    fleet = FleetOnTracks(floor, [short, nearest])
     for robot in fleet.robots:
         robot.go(floor.inducts[0])
     assert fleet.run(60, lambda: all(junction in robot.cells for robot in fleet.robots))

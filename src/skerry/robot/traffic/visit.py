@@ -23,8 +23,12 @@ from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
 _ENTRIES = (4, 7)
-"""A robot joins a belt's line at one of these places, by lot. Turning in takes it longer than the berths need
-for a parcel, so one entry would starve them, and so would robots that drive into a berth from the side."""
+"""A robot joins a belt's line at one of these places, by lot. Turning in takes longer than two berths need for
+a parcel, so a single entry would starve them."""
+_QUIET_AFTER_S, _NEAR_ENTRY = 120.0, 3
+"""A robot that nobody has held up for so long drives straight into a belt's berth, if a parcel waits for it,
+and otherwise joins the line at that place. Among others it would cross the robots that leave the berths."""
+_CUT_IN_CELLS = 30  # before the bay
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
 _AT_THE_TAIL_S = 2.0
@@ -48,9 +52,10 @@ class Visit(Errand):
         straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
+        self._may_cut_in = bay.is_off_the_road and driver.now > driver.blocked_at + _QUIET_AFTER_S
         self._entry = self._way[-1]
         if bay.is_off_the_road and bay.line:
-            self._entry = bay.line[: driver.random.randint(*_ENTRIES)][-1]
+            self._entry = bay.line[: _NEAR_ENTRY if self._may_cut_in else driver.random.randint(*_ENTRIES)][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
         self._passes_the_line = False
@@ -75,6 +80,8 @@ class Visit(Errand):
             driver.move_up([driver.here])
         elif driver.stands and driver.here in self._bay.line:
             driver.move_up(self._way[self._way.index(driver.here) :])
+        elif self._may_cut_in and self.turns.awaited:
+            self._cut_in()
         else:
             if self.turns.awaited and self._way[0] in driver.obstacles.staying:
                 self._aim(tries_the_head=True)
@@ -99,6 +106,8 @@ class Visit(Errand):
             return None
         if driver.blocker in self._bay.cells and self._passes_from is None:
             return self._refused()
+        if self._may_cut_in and self.turns.awaited and driver.ahead(_CUT_IN_CELLS) is None:
+            self._cut_in()
         driver.get_round()
         return None
 
@@ -113,10 +122,14 @@ class Visit(Errand):
     def _pace(self) -> Pace:
         return replace(self._driver.pace, handling_s=self._context.handling_s)
 
+    def _cut_in(self) -> None:
+        self._may_cut_in, berth = False, self._bay.berths[0]
+        self._driver.head_for(berth, (*self._way[:-1], berth))
+
     def _refused(self) -> Manoeuvre | None:
         """The place at which it meant to join is taken."""
         driver, tail = self._driver, self._way[0]
-        self._passes_the_line = False
+        self._may_cut_in = self._passes_the_line = False
         if driver.blocker != tail:
             for cell in driver.road_map.floor.ways_out(driver.here):
                 if cell in self._bay.line and not driver.has_seen(cell) and driver.here not in self._way:
