@@ -32,8 +32,9 @@ _PARKED_REMEMBERED_S = 200.0
 _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
 _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
-_SHUT_IN_S = 30.0  # of getting nowhere, before a vehicle with a scanner crawls out of a jam against a lane
+_SHUT_IN_S = 30.0  # of getting nowhere, after which a vehicle with a scanner too may back out of a jam
 _SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
+_ALONE_AFTER_S = 120.0
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
@@ -77,7 +78,9 @@ class Driver:
         self._patience_s = _PATIENCE * self.pace.drive_s(1)
         self._shunned: dict[Cell, tuple[float, float]] = {}  # at a cost of so many seconds, and until when
         self._hurries_from: Cell | None = None
-        self._salt, self._escapes = 0, False
+        self._salt = 0
+        self.escapes = False
+        """It only wants to get away from where it is."""
         self._minds_parking_until = -inf
         self.entries: list[Entry] = []
         """Where the route goes into passages that have lights."""
@@ -105,6 +108,11 @@ class Driver:
     @property
     def has_a_neighbour(self) -> bool:
         return any(cell in self.road_map.ground.around(self.here) for cell in self.state.sight)
+
+    @property
+    def seems_alone(self) -> bool:
+        """Nobody has held it up lately, so rules that only serve a crowd would cost it time for nothing."""
+        return self.now > self.blocked_at + _ALONE_AFTER_S
 
     @property
     def hold_ups(self) -> int:
@@ -187,16 +195,16 @@ class Driver:
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
         """Where the route first meets the `line`, it goes on along that. It avoids `barred` if it can."""
         self._goal, self._line, self._barred = goal, line, barred
-        self._salt, self._escapes = self.random.randrange(1, _SALTS), False
+        self._salt, self.escapes = self.random.randrange(1, _SALTS), False
         self._plan(self._committed())
 
     def escape_to(self, choose_goal: Callable[[], Cell]) -> None:
         """For a robot that only wants to get away from where it is."""
-        if not self._escapes:
+        if not self.escapes:
             ahead = () if self.blocker is None else self.route[self._at + 1 :][:_JAM_AHEAD]
             within = self.road_map.ground.within
             self._jammed = {one for cell in ahead for one in (cell, *within(cell, _JAM_RADIUS))}
-        self._escapes = True
+        self.escapes = True
         self._goal, self._line, self._barred = choose_goal(), (), None
         self._plan(self._committed())
 
@@ -255,7 +263,7 @@ class Driver:
         if self.blocker is None:
             return False
         may_reverse = not self.road_map.is_blind or self.now > self.trail.since + _SHUT_IN_S
-        return (self._escapes and may_reverse) or self.blocker in self.obstacles.staying
+        return (self.escapes and may_reverse) or self.blocker in self.obstacles.staying
 
     @property
     def _cost_per_s(self) -> float:
@@ -306,7 +314,7 @@ class Driver:
             if self.here in passages.inside and cell in passages.block_at and last_at == self.now:
                 cost_s += _IN_A_PASSAGE_S
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
-        for cell in self._jammed if self._escapes else ():
+        for cell in self._jammed if self.escapes else ():
             costs_s[cell] = costs_s.get(cell, 0.0) + _JAMMED_S
         tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()

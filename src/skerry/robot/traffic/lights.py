@@ -1,7 +1,7 @@
 """How one robot keeps to the lights that `floors.layout.timetables` times, and to its turn in their lines.
 
-A robot heeds a light only for some minutes after it has met another there, in the passage or in its line.
-So a passage that is seldom used costs nobody a wait.
+A robot heeds a door's light unless it seems to have the floor to itself. It heeds any light for some minutes
+after it has met another there, in the passage or in its line.
 
 It waits in a line only if its green will come before it has got nowhere for a minute. Otherwise it takes a
 *ticket*, which is the time at which it was first turned away, and comes back for a later green. Nobody hears
@@ -110,7 +110,9 @@ class Lights:
         is_too_new = light.admits_one and ahead > self._missed(entry) / _GREENS_A_PLACE
         if (is_in_the_way or is_too_new) and driver.is_past(since + light.gap_s):
             return self._come_back(entry, light)
-        if not self._may_wait_until(since + light.wait_s(clock_s, ahead)):
+        is_moving_off = not light.admits_one and light.wait_s(self._clock_s, 0) == 0
+        goes_at = driver.now - light.gap_s if is_moving_off else since + light.wait_s(clock_s, ahead)
+        if not self._may_wait_until(goes_at):
             return self._come_back(entry, light)
         moves_at = since + light.wait_s(clock_s, 0) + (ahead + 1) * light.gap_s
         return Wait(moves_at, moves_at + light.gap_s)
@@ -158,7 +160,12 @@ class Lights:
         return self._let_in[0] == entry.mouth and not self._driver.is_past(self._let_in[1])
 
     def _heeds(self, entry: Entry) -> bool:
-        return self._driver.now < self._heeded_until.get(entry.mouth, -inf)
+        driver = self._driver
+        if driver.escapes and not self._may_wait_until(driver.now):
+            return False  # it has been turned away, and has no other way to go
+        if not (driver.seems_alone or self._light(entry).admits_one):
+            return True
+        return driver.now < self._heeded_until.get(entry.mouth, -inf)
 
     def _light(self, entry: Entry) -> Light:
         return self._passages.light(entry, self._context.handling_s)

@@ -34,6 +34,9 @@ class Obstacles:
         met = self._met.items()
         return {cell for cell, one in met if one.watched_s + one.returns * _A_RETURN_S >= _STAYS_AFTER_S}
 
+    def is_met_again(self, cell: Cell | None) -> bool:
+        return cell in self._met and self._met[cell].returns > 0
+
     def observe(self, blocker: Cell | None, now: float) -> None:
         before, self._blocker = self._blocker, blocker
         self.forget([cell for cell, one in self._met.items() if now > one.met_at + _REMEMBERED_S])

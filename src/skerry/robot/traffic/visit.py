@@ -22,12 +22,9 @@ from skerry.robot.traffic.errands import Errand
 from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
-_ENTRIES = (4, 7)
+_ENTRIES = (3, 6)
 """A robot joins a belt's line at one of these places, by lot. Turning in takes longer than two berths need for
 a parcel, so a single entry would starve them."""
-_QUIET_AFTER_S, _NEAR_ENTRY = 120.0, 3
-"""A robot that nobody has held up for so long drives straight into a belt's berth, if a parcel waits for it,
-and otherwise joins the line at that place. Among others it would cross the robots that leave the berths."""
 _CUT_IN_CELLS = 30  # before the bay
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
@@ -52,10 +49,12 @@ class Visit(Errand):
         straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
-        self._may_cut_in = bay.is_off_the_road and driver.now > driver.blocked_at + _QUIET_AFTER_S
+        self._may_cut_in = bay.is_off_the_road and driver.seems_alone
+        """It drives straight into a berth if a parcel waits. Among others it would cross those that leave."""
         self._entry = self._way[-1]
         if bay.is_off_the_road and bay.line:
-            self._entry = bay.line[: _NEAR_ENTRY if self._may_cut_in else driver.random.randint(*_ENTRIES)][-1]
+            place = _ENTRIES[0] if driver.seems_alone else driver.random.randint(*_ENTRIES)
+            self._entry = bay.line[:place][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
         self._passes_the_line = False
