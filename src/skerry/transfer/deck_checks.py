@@ -14,6 +14,7 @@ has to be shown, and a change on one that no lift explains puts them all in doub
 
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.ports import UNKNOWN_PARCEL
 from skerry.transfer.deck import Deck, Position
 from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose, Sensor
@@ -31,19 +32,20 @@ def sensors_agree(deck: Deck, pose: Pose, *, apart_from: int | None = None) -> b
 
 def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
     position, loaded = deck.at(number), pose.sensor(number).loaded
-    if loaded is None:
-        return not (position.has_a_known_parcel and deck.has_others(number))
-    return loaded == (position.label is not None)
+    if position.label and deck.has_others(number):  # one that is bound for a reject lane holds no other up
+        return bool(loaded) or not position.has_a_known_parcel
+    return loaded in (None, position.label is not None)
 
 
 def room(deck: Deck, pose: Pose, planned: int) -> int:
     """How many more parcels the vehicle can take, if the pick under way goes well."""
+    if not pose.positions or is_blind(pose):
+        return 0 if deck.labels else 1
     aboard = [number for number, one in enumerate(deck.positions) if one.label]
-    usable = min(planned, len(pose.positions)) if pose.positions and not is_blind(pose) else 1
-    if aboard and (usable == 1 or deck.goes_by_order):
+    if aboard and deck.goes_by_order:
         return 0
     is_certain = all(deck.at(number).is_certain or deck.lift_at(number) for number in aboard)
-    return max(usable - len(aboard), 0) if is_certain else 0
+    return max(min(planned, len(pose.positions)) - len(aboard), 0) if is_certain else 0
 
 
 def is_blind(pose: Pose) -> bool:
@@ -100,15 +102,18 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift and pose.handled_elsewhere:
         return True
-    return any(_has_changed(deck, pose, number) for number in numbers(deck, pose) if not deck.lift_at(number))
+    for number in numbers(deck, pose):
+        if not deck.lift_at(number) and _has_changed(deck, pose, number):
+            return True
+    return False
 
 
 def _has_changed(deck: Deck, pose: Pose, number: int) -> bool:
     position, sensor = deck.at(number), pose.sensor(number)
-    if position.has_a_known_parcel and number >= len(pose.sensors):  # its driver no longer has that position
-        return True
-    if not is_missing(deck, pose, number):
-        return bool(sensor.loaded) and (position.label is None or _may_be_another(position, sensor))
+    if sensor.loaded:
+        return position.label is None or _may_be_another(position, sensor)
+    if position.label is None or not is_missing(deck, pose, number):
+        return False
     if sensor.loaded is False or deck.has_others(number):
         return position.was_missed
     return position.needs_showing and pose.done
@@ -160,7 +165,16 @@ def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
     vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
     is_empty = sensor.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else sensor.label or UNKNOWN_PARCEL
-    return Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)
+    kept = Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)
+    lift = deck.lift
+    if not ((lift.delivers if lift else deck.dropped) and position.label) or is_behind(deck, pose):
+        return kept
+    if lift and lift.position == number:  # its chute may have counted another parcel, and would wait for ever
+        return replace(kept, label=label and UNKNOWN_PARCEL) if deck.has_others(number) else kept
+    if position.has_a_known_parcel and not sensor.loaded:  # it may be in that chute, so it is not just lost
+        kept = kept.with_doubt(position.label.task, Evidence.MISTAKEN)
+        return replace(kept, label=position.label, has_vanished=True)
+    return kept
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
