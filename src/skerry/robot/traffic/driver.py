@@ -32,7 +32,7 @@ _PARKED_REMEMBERED_S = 200.0
 _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
 _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
-_SHUT_IN_S = 30.0  # of getting nowhere, after which a vehicle with a scanner too may back out of a jam
+_SHUT_IN_S = 30.0  # of getting nowhere, after which any robot may leave a jam against a lane
 _SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
 _ALONE_AFTER_S = 120.0
 _DEAREST_S = 180.0
@@ -118,6 +118,11 @@ class Driver:
     def hold_ups(self) -> int:
         """On how many cells robots have been in its way, since it last got anywhere."""
         return sum(at >= self.trail.since for at in self._stopped_at.values())
+
+    @property
+    def suspects_a_dead_one(self) -> bool:
+        """It is blocked where it was before, and by nobody else. Only by waiting can it find out."""
+        return self.hold_ups == 1 and self.obstacles.is_met_again(self.blocker)
 
     @property
     def stuck_since(self) -> float:
@@ -262,7 +267,8 @@ class Driver:
     def _is_shut_in(self) -> bool:
         if self.blocker is None:
             return False
-        may_reverse = not self.road_map.is_blind or self.now > self.trail.since + _SHUT_IN_S
+        waits = self.road_map.is_blind or self.suspects_a_dead_one
+        may_reverse = not waits or self.now > self.trail.since + _SHUT_IN_S
         return (self.escapes and may_reverse) or self.blocker in self.obstacles.staying
 
     @property

@@ -286,8 +286,8 @@ class TrafficNavigator:
 
 def _patience_s(driver: Driver, manoeuvre: Manoeuvre, *, is_awaited: bool) -> float:
     is_near = isinstance(manoeuvre, Visit) and manoeuvre.is_short_of_its_line
-    if driver.hold_ups == 1 and driver.obstacles.is_met_again(driver.blocker):
-        return _PATIENCE_S  # only by waiting can it find out that the other is dead
+    if driver.suspects_a_dead_one:
+        return _PATIENCE_S
     is_slow_to_leave = driver.here in driver.road_map.narrow or driver.pace.leg_s > _SLOW_LEG_S
     if is_slow_to_leave and not driver.road_map.is_blind:
         return _LEAST_PATIENCE_S

@@ -22,7 +22,7 @@ from skerry.robot.traffic.errands import Errand
 from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
-_ENTRIES = (3, 6)
+_ENTRIES, _ENTRIES_IF_BLIND = (3, 6), (2, 5)
 """A robot joins a belt's line at one of these places, by lot. Turning in takes longer than two berths need for
 a parcel, so a single entry would starve them."""
 _CUT_IN_CELLS = 30  # before the bay
@@ -53,7 +53,8 @@ class Visit(Errand):
         """It drives straight into a berth if a parcel waits. Among others it would cross those that leave."""
         self._entry = self._way[-1]
         if bay.is_off_the_road and bay.line:
-            place = _ENTRIES[0] if driver.seems_alone else driver.random.randint(*_ENTRIES)
+            first, last = _ENTRIES_IF_BLIND if driver.road_map.is_blind else _ENTRIES
+            place = first if driver.seems_alone else driver.random.randint(first, last)
             self._entry = bay.line[:place][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
