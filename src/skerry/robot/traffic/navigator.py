@@ -66,6 +66,7 @@ class TrafficNavigator:
         self._retreats = self._jams = 0  # on the way to this target
         self._jitter = context.random.uniform(*_JITTER)
         self._settled_at = inf
+        self._expects_a_line = False  # at a belt where a parcel waits, since it found one at the last
         self._was_awaited = self._waits_at_its_light = False
         self._idle_at = inf
         self._guide_at = self._in_line_at = -inf
@@ -169,8 +170,11 @@ class TrafficNavigator:
 
     def _begin(self, driver: Driver, target: Cell | None, turns: Turns) -> None:
         before = self._stack[0] if self._stack else None
-        if isinstance(before, Visit) and before.is_in_berth and before.met_a_backlog:
-            driver.hurry_off()
+        if isinstance(before, Visit) and before.is_in_berth:
+            if before.met_a_backlog:
+                driver.hurry_off()
+            if driver.state.deck:
+                self._expects_a_line = before.met_a_backlog
         driver.obstacles.begin_a_trip()
         self._lights.begin_a_trip()
         first = self._first_manoeuvre(driver, target, turns)
@@ -201,7 +205,8 @@ class TrafficNavigator:
             return Rest(driver)
         errand: Errand
         if bay := self._road_map.bay_at.get(target):
-            errand = Visit(driver, self._context, bay)
+            may_cut_in = driver.seems_alone if self._road_map.is_blind else not self._expects_a_line
+            errand = Visit(driver, self._context, bay, may_cut_in=may_cut_in)
         else:
             errand = Charge(driver, self._context, target)
         errand.turns = turns

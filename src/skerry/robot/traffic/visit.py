@@ -22,9 +22,9 @@ from skerry.robot.traffic.errands import Errand
 from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
-_ENTRIES, _ENTRIES_IF_BLIND = (3, 6), (2, 5)
-"""A robot joins a belt's line at one of these places, by lot. Turning in takes longer than two berths need for
-a parcel, so a single entry would starve them."""
+_FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
+_IN_A_BACKLOG = (2, 5)
+"""It then tries one of these places, by lot. Turning in takes so long that one entry would starve the berths."""
 _CUT_IN_CELLS = 30  # before the bay
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
@@ -43,25 +43,23 @@ _STILL_IN_A_LANE_S = 20.0
 class Visit(Errand):
     """To any berth of a station."""
 
-    def __init__(self, driver: Driver, context: NodeContext, bay: Bay) -> None:
+    def __init__(self, driver: Driver, context: NodeContext, bay: Bay, *, may_cut_in: bool) -> None:
+        """One that `may_cut_in` drives straight into a belt's berth, if a parcel waits for it there."""
         super().__init__(driver, context, bay.berths[0])
         self._bay = bay
         straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
-        self._may_cut_in = bay.is_off_the_road and driver.seems_alone
-        """It drives straight into a berth if a parcel waits. Among others it would cross those that leave."""
         self._entry = self._way[-1]
         if bay.is_off_the_road and bay.line:
-            first, last = _ENTRIES_IF_BLIND if driver.road_map.is_blind else _ENTRIES
-            place = first if driver.seems_alone else driver.random.randint(first, last)
-            self._entry = bay.line[:place][-1]
+            self._entry = bay.line[: _FIRST_TRY if may_cut_in else driver.random.randint(*_IN_A_BACKLOG)][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
         self._passes_the_line = False
         self._awaited_at = self._in_berth_at = inf
         self.met_a_backlog = False
         """It was awaited, and still had to queue behind a robot that had no berth."""
+        self._may_cut_in = bay.is_off_the_road and may_cut_in
 
     @property
     def is_short_of_its_line(self) -> bool:
