@@ -1,8 +1,11 @@
 """Solid robots that could stand for good, each waiting for another."""
 
+from itertools import combinations, pairwise, product
+
 import pytest
 
 from skerry.floors.routes import route
+from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.known_issues import expect, known_issue
 from tests.lif.layouts import cells
@@ -60,3 +63,23 @@ def test_an_edge_that_skips_a_node_of_a_ring_makes_only_cells_near_it_touch():
     sketch.station("x30", "drop")
     floor = sketch.floor()
     assert 0 < max(floor.apart_m(cell, *cells(floor, "x12")) for cell in floor.ground.touching) < 5
+
+
+def test_two_that_come_to_one_junction_never_stand_where_each_bars_the_other():
+    """Their tracks can be driven both ways, and so they once counted as meeting head on."""
+    ground = draw_any_case(35_000_282).floor.ground
+    touching = ground.touching
+    for junction in (cell for cell in touching if len(ground.ways_out(cell)) > 2):
+        ways = [way_in(ground, junction, cell) for cell in ground.ways_out(junction)]
+        for one_way, other_way in combinations(ways, 2):
+            for (one, mine), (other, its) in product(pairwise(one_way), pairwise(other_way)):
+                bar_each_other = mine in touching.get(other, ()) and its in touching.get(one, ())
+                assert not bar_each_other or one in touching[other]
+
+
+def way_in(ground, junction, last):
+    """The two-way track that comes to this junction over that cell, in the order of driving."""
+    way = [last, junction]
+    while len(cells := ground.ways_out(way[0])) == 2 and way[1] in cells:
+        way.insert(0, cells[cells[0] == way[1]])
+    return way[1:]

@@ -13,9 +13,11 @@ from skerry.model.ports import NodeContext
 from skerry.robot.traffic import road_map_of
 from skerry.robot.traffic.manoeuvres import OVER
 from skerry.robot.traffic.rests import RestUntil
+from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from tests.layout.rules import reached
 from tests.traffic.drivers import Fleet
 from tests.traffic.test_navigator import AT_THE_DOOR, CROWD, DEAD_END, DOOR, HALL
+from tests.traffic.test_open_jams import WatchedFleet
 
 LINE = "[traffic]\nline = 3"
 CORRIDOR = [row[:10] + row[10] * 25 + row[15:] for row in DOOR]
@@ -104,3 +106,31 @@ def test_a_robot_that_a_line_sends_away_does_not_come_back_in_the_same_instant()
     fleet.run(0.1)
     rest = RestUntil(fleet.robots[0]._navigator._driver, 1.0)
     assert rest.start() is None and rest.step() is not OVER
+
+
+def test_a_robot_backs_out_of_a_single_track_before_others_can_shut_it_in():
+    ring = ["E" + "." * 23 + "S", "." + "@" * 23 + ".", "." * 25]
+    fleet = Fleet(ring, [(12, 0), (12, 2)])
+    (slow, robot), apart_m = fleet.robots, fleet.floor.apart_m
+    slow.is_dead = True
+    for target in stops_of(fleet):
+        robot.go(target)
+        if fleet.run(40, lambda: robot.is_there or robot.state.sight) and robot.state.sight:
+            break
+    assert robot.state.sight and fleet.run(20, lambda: apart_m(robot.cells[-1], slow.cells[-1]) > 3)
+
+
+def test_robots_in_a_crowd_heed_a_door_before_they_have_met_in_it():
+    meetings = 0
+    for seed in range(3):
+        fleet = Fleet(DOOR, AT_THE_DOOR, LINE, seed)
+        fleet.shuttle(300, stops_of(fleet))
+        meetings += fleet.counted.count("robot_backed_out")
+    assert meetings < 15
+
+
+def test_a_robot_that_a_light_turns_away_and_that_has_no_other_way_does_not_stand_for_good():
+    case = draw_any_case(35_000_567)
+    fleet = WatchedFleet(case, range(case.scenario.fleet.robots))
+    fleet.shuttle(200, stops_of(fleet))
+    assert fleet.counted.count("robot_left_a_light") < 100

@@ -4,7 +4,7 @@ A robot heeds a door's light unless it seems to have the floor to itself. It hee
 after it has met another there, in the passage or in its line.
 
 It waits in a line only if its green will come before it has got nowhere for a minute. Otherwise it takes a
-*ticket*, which is the time at which it was first turned away, and comes back for a later green. Nobody hears
+*ticket*, which is the time at which its trip began, and comes back for a later green. Nobody hears
 of that ticket. But where each green admits one robot, an older ticket comes back sooner before the green and
 may stand further back, so it gets the place that the green frees.
 """
@@ -56,13 +56,16 @@ class Lights:
         self._last_missed: dict[Cell, float] = {}  # by mouth: the greens for which it waited last time
         self._let_in: tuple[Cell | None, float] = None, -inf  # at this mouth, until then
         self._ticket: tuple[Cell | None, float] = None, inf
+        self._set_off_at = driver.now
         self.ran_one = True
         """It has not entered the last passage on green."""
 
     def begin_a_trip(self) -> None:
+        self._set_off_at = self._driver.now
         self._ticket = None, inf
 
     def on_meeting(self) -> None:
+        self._driver.obstacles.forget(self._passages.lines)  # or it would go round a line that has moved on
         for mouth in self._passages.block_at[self._driver.here].mouths:
             self._heeded_until[mouth.cell] = self._driver.now + _HEEDED_S
 
@@ -118,7 +121,7 @@ class Lights:
         return Wait(moves_at, moves_at + light.gap_s)
 
     def _missed(self, entry: Entry) -> float:
-        """How many greens it has let pass since it took its ticket."""
+        """How many greens it has let pass since the time on its ticket."""
         mouth, taken_at = self._ticket
         return (self._driver.now - taken_at) / self._light(entry).period_s if mouth == entry.mouth else 0.0
 
@@ -130,7 +133,7 @@ class Lights:
     def _come_back(self, entry: Entry, light: Light) -> ComeBack:
         driver = self._driver
         if is_new := self._ticket[0] != entry.mouth:
-            self._ticket = entry.mouth, driver.now
+            self._ticket = entry.mouth, self._set_off_at
         to_green_s = light.period_s - light.into_green_s(self._clock_s)
         least_s = _LEGS_AWAY * driver.pace.leg_s
         if not light.admits_one:
@@ -161,7 +164,7 @@ class Lights:
 
     def _heeds(self, entry: Entry) -> bool:
         driver = self._driver
-        if driver.escapes and not self._may_wait_until(driver.now):
+        if driver.escapes and (self._ticket[0] is not None or not self._may_wait_until(driver.now)):
             return False  # it has been turned away, and has no other way to go
         if not (driver.seems_alone or self._light(entry).admits_one):
             return True
