@@ -32,7 +32,7 @@ The likely cause was a lossy link to a neighbour whose repeats were put off. Now
 | solid-peak, 3 | 573 | 0.04 s, 0.36 s | 0.34 s | 7 |
 | poor-radio, 4 | 486 | 0.06 s, 1.12 s | 0.82 s | 30 |
 
-A pause freezes the islands, so a robot that is idle in one may never hear it. That is why the commands name who has not heard.
+On poor-radio, the last robot in an island heard the resume after 147 s, and all 118 parcels were delivered. A pause freezes the islands, so a robot that is idle in one may never hear it. That is why the commands name who has not heard.
 
 ## How a robot stops
 

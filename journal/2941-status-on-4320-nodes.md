@@ -5,7 +5,7 @@
 | | before | after |
 | --- | --- | --- |
 | `skerry status` | 15 to 18 s | 1.3 to 2.2 s |
-| the console has read the last hour | 94 s | 8 s |
+| the console has read the last hour | 94 s | 8 to 17 s |
 | a new frame every | 5.7 s | 2.1 s |
 | the page's questions, median | 1.3 to 2.6 s | 0.02 to 0.06 s |
 
