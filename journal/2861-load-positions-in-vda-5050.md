@@ -23,6 +23,7 @@ These were read in the texts of 2.0.0, 2.1.0, 3.0.0 and the main branch after 3.
 - **A load with an unknown position counts as being on every position.** So it can never make a drop look finished.
 - **A restarted robot doesn't check a lift that its file shows as ended.** The vehicle still lists that lift, but not its position. Comparing it with the first position stopped a sound vehicle that had dropped from the second.
 - **A lift at the wrong position stops the vehicle.** It will do the same again, and each time sends a parcel down a wrong chute.
+- **A load that moves up is noticed only by its name.** A deck that is one conveyor may let go of the front load, and move the back one to the front. The positions then look as after a sound drop from the back. The first version read that as `delivered` unless `unique_load_ids` was set. Now any change of a position's `loadId` puts all aboard in doubt. With no ids nothing shows it, so the manual rules such decks out.
 - **Loads may be anywhere while a lift runs,** since a parcel may cross one position on its way to another.
 
 ## Tests

@@ -11,7 +11,7 @@ from skerry.runtime.config_files import Vda5050, convert
 from skerry.transfer.hardware import Lift
 from tests.transfer.test_positions import EJECT, FLOOR, HOME, Rig
 from tests.vehicles.rigs import Wired
-from tests.vehicles.two_decks import TwoDecks
+from tests.vehicles.two_decks import NAMES, TwoDecks
 
 UNKNOWN = UNKNOWN_PARCEL.task
 
@@ -141,6 +141,23 @@ def test_a_drop_from_the_wrong_position_is_no_delivery(dies):
     assert rig.left.in_the_chute == ["A"]
     assert set(rig.aboard.values()) == {UNKNOWN}
     assert rig.wired.pilot.fault() is VehicleFault.LOAD_SENSOR
+
+
+@pytest.mark.parametrize("unique_load_ids", [False, True])
+def test_a_drop_after_which_its_parcel_lies_on_the_other_position_is_no_delivery(unique_load_ids):
+    """Like a conveyor, it lets go of the front load and moves the back one up. Only the names show that."""
+
+    def loads(agv):
+        return [{"loadPosition": name, "loadId": f"tote-{ord(load)}"} for name, load in agv.on.items()]
+
+    def end_lift(agv, action):
+        if action["actionType"] == "drop":
+            agv.on = dict(zip(NAMES, reversed(agv.on.values()), strict=True))
+        TwoDecks.end_lift(agv, action)
+
+    rig = AgvRig(variant(loads=loads, end_lift=end_lift), unique_load_ids=unique_load_ids)
+    assert not rig.pick("A", "B").at_the_chute().deliver("B")
+    assert (rig.left.in_the_chute, rig.aboard[0]) == (["A"], UNKNOWN)
 
 
 def test_a_drop_that_empties_both_positions_delivers_no_other_parcel():

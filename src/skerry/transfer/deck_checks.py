@@ -115,7 +115,10 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
 def _has_changed(deck: Deck, pose: Pose, number: int) -> bool:
     position, sensor = deck.at(number), pose.sensor(number)
     if sensor.loaded:
-        return position.label is None or _may_be_another(position, sensor)
+        # A name that may come again can't show that a load is the same, but it does show one that has moved.
+        is_renamed = bool(position.load_id and sensor.load_id) and position.load_id != sensor.load_id
+        has_moved_up = is_renamed and deck.has_others(number)
+        return position.label is None or has_moved_up or _may_be_another(position, sensor)
     if position.label is None or not is_missing(deck, pose, number):
         return False
     if sensor.loaded is False or deck.has_others(number):

@@ -369,9 +369,8 @@ class Pilot:
     def _what_stops_all_work(self, verdict: Verdict) -> Finding | None:
         if verdict is Verdict.CONTRADICTED:
             remedy = "look at its deck, and restart it. If it has no load sensor, set ignore_loads"
-            remedy += ". If it has used another position, check load_positions" * bool(
-                self._config.load_positions
-            )
+            if self._config.load_positions:
+                remedy += ". If it has used another position, check load_positions"
             return Finding(
                 VehicleFault.LOAD_SENSOR, f"its loads don't show the lift that it has ended: {remedy}"
             )

@@ -26,8 +26,8 @@ class Positions:
                 load.position = 0 if is_implied else None
 
     def disorder(self, state: State, aim: Aim) -> str:
-        """Why no lift could be trusted to move just its own parcel. A single load that names no position
-        is harmless on the first, since the vehicle then gets no second one. So is a load that is moving."""
+        """Why no lift could be trusted to move just its own parcel. A load may be anywhere during a lift.
+        A single load that names no position is harmless, since the vehicle then gets no second one."""
         loads = () if state.is_lifting else state.loads or ()
         is_on_the_first = not (isinstance(aim, Lift) and aim.position)
         if not self._names or (len(loads) == 1 and not loads[0].load_position and is_on_the_first):
