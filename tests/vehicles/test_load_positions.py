@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.model.errors import BadInput
+from skerry.model.evidence import Evidence
 from skerry.model.ports import UNKNOWN_PARCEL
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050, convert
@@ -63,6 +64,11 @@ class AgvRig(Rig):
 
     def deliver(self, task):
         return self.begin_drop(task) and self.is_delivered(task)
+
+    def deliverable(self):
+        """A parcel that may have gone down a wrong chute keeps its label, and is marked."""
+        known = (one for one in self.state.loads if one.label != UNKNOWN_PARCEL)
+        return [one.label.task for one in known if Evidence.MISTAKEN not in one.evidence]
 
     def lifts_ordered(self):
         actions = (one for order in self.agv.orders for node in order["nodes"] for one in node["actions"])
@@ -139,7 +145,7 @@ def test_a_drop_from_the_wrong_position_is_no_delivery(dies):
         rig.restart()
     assert not rig.is_delivered("B")
     assert rig.left.in_the_chute == ["A"]
-    assert set(rig.aboard.values()) == {UNKNOWN}
+    assert not rig.deliverable() and not rig.begin_drop("A")
     assert rig.wired.pilot.fault() is VehicleFault.LOAD_SENSOR
 
 
@@ -165,7 +171,7 @@ def test_a_drop_that_empties_both_positions_delivers_no_other_parcel():
     assert rig.begin_drop("B")
     rig.left.in_the_chute.append(rig.agv.on.pop("front"))
     rig.run(20)
-    assert "A" not in rig.aboard.values()
+    assert not rig.deliverable()
     assert not rig.deliver("A")
 
 
