@@ -369,9 +369,8 @@ class Pilot:
     def _what_stops_all_work(self, verdict: Verdict) -> Finding | None:
         if verdict is Verdict.CONTRADICTED:
             remedy = "look at its deck, and restart it. If it has no load sensor, set ignore_loads"
-            remedy += ". If it has used another position, check load_positions" * bool(
-                self._config.load_positions
-            )
+            if self._config.load_positions:
+                remedy += ". If it has used another position, check load_positions"
             return Finding(
                 VehicleFault.LOAD_SENSOR, f"its loads don't show the lift that it has ended: {remedy}"
             )
@@ -387,9 +386,6 @@ class Pilot:
             shortfalls = "; ".join(self._writer.shortfalls())
             fault = VehicleFault.FACTSHEET if shortfalls else VehicleFault.REFUSES
             return Finding(fault, f"it takes no order, and {shortfalls or diagnosis.errors_of(state)}")
-        if self._headway.is_stalled and self._supervisor.relay and self._supervisor.relay.ignores_turns:
-            why = "it doesn't turn on the spot to a node's theta. Have its maker enable that"
-            return Finding(VehicleFault.FACTSHEET, why)
         if self._headway.is_stalled:
             return Finding(VehicleFault.NO_HEADWAY, "it has long got no nearer to its goal")
         if self._headway.is_blocked:
