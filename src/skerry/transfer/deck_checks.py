@@ -38,11 +38,15 @@ def _agrees(deck: Deck, pose: Pose, number: int) -> bool:
 
 
 def room(deck: Deck, pose: Pose, planned: int) -> int:
-    """How many more parcels the vehicle can take, if the pick under way goes well."""
+    """How many more parcels the vehicle can take, if the pick under way goes well.
+
+    It takes none once it has been at a chute, which it may have told that no others are aboard.
+    """
     if not pose.positions or is_blind(pose):
         return 0 if deck.labels else 1
     aboard = [number for number, one in enumerate(deck.positions) if one.label]
-    if aboard and deck.goes_by_order:
+    has_seen_a_chute = any(deck.at(number).needs_showing for number in aboard)
+    if has_seen_a_chute or (aboard and deck.goes_by_order):
         return 0
     is_certain = all(deck.at(number).is_certain or deck.lift_at(number) for number in aboard)
     return max(min(planned, len(pose.positions)) - len(aboard), 0) if is_certain else 0
@@ -111,7 +115,10 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
 def _has_changed(deck: Deck, pose: Pose, number: int) -> bool:
     position, sensor = deck.at(number), pose.sensor(number)
     if sensor.loaded:
-        return position.label is None or _may_be_another(position, sensor)
+        # A name that may come again can't show that a load is the same, but it does show one that has moved.
+        is_renamed = bool(position.load_id and sensor.load_id) and position.load_id != sensor.load_id
+        has_moved_up = is_renamed and deck.has_others(number)
+        return position.label is None or has_moved_up or _may_be_another(position, sensor)
     if position.label is None or not is_missing(deck, pose, number):
         return False
     if sensor.loaded is False or deck.has_others(number):
