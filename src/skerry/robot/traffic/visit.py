@@ -24,7 +24,7 @@ from skerry.robot.traffic.rests import Rest
 
 _FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
 _IN_A_BACKLOG = (2, 5)
-"""It then tries one of these places, by lot. Turning in takes so long that one entry would starve the berths."""
+"""It then tries one of these places, by lot. Turning in is so slow that one entry starves the berths."""
 _CUT_IN_CELLS = 30  # before the bay
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
