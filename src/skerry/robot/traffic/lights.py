@@ -1,10 +1,10 @@
 """How one robot keeps to the lights that `floors.layout.timetables` times, and to its turn in their lines.
 
-A robot heeds a light only for some minutes after it has met another there, in the passage or in its line.
-So a passage that is seldom used costs nobody a wait.
+A robot heeds a door's light unless it seems to have the floor to itself. It heeds any light for some minutes
+after it has met another there, in the passage or in its line.
 
 It waits in a line only if its green will come before it has got nowhere for a minute. Otherwise it takes a
-*ticket*, which is the time at which it was first turned away, and comes back for a later green. Nobody hears
+*ticket*, which is the time at which its trip began, and comes back for a later green. Nobody hears
 of that ticket. But where each green admits one robot, an older ticket comes back sooner before the green and
 may stand further back, so it gets the place that the green frees.
 """
@@ -22,7 +22,7 @@ from skerry.robot.traffic.driver import Driver
 _LINE = 8  # cells
 _NEAR = 3  # cells before a door, from which a robot goes on green without stopping first
 _HEEDED_S = 900.0
-_LONGEST_WAIT_S = 52.0
+_LONGEST_WAIT_S, _LONGEST_WAIT_IN_FILE_S = 52.0, 30.0  # those behind it there have to get away too
 _TOO_FAR_OFF_S = 40.0  # it doesn't even drive up to a line whose green comes later than this
 _EARLY_S = (10.0, 25.0)  # for a door's green
 _LEGS_AWAY = 8  # the shortest absence that is long enough to park
@@ -56,13 +56,16 @@ class Lights:
         self._last_missed: dict[Cell, float] = {}  # by mouth: the greens for which it waited last time
         self._let_in: tuple[Cell | None, float] = None, -inf  # at this mouth, until then
         self._ticket: tuple[Cell | None, float] = None, inf
+        self._set_off_at = driver.now
         self.ran_one = True
         """It has not entered the last passage on green."""
 
     def begin_a_trip(self) -> None:
+        self._set_off_at = self._driver.now
         self._ticket = None, inf
 
     def on_meeting(self) -> None:
+        self._driver.obstacles.forget(self._passages.lines)  # or it would go round a line that has moved on
         for mouth in self._passages.block_at[self._driver.here].mouths:
             self._heeded_until[mouth.cell] = self._driver.now + _HEEDED_S
 
@@ -110,23 +113,27 @@ class Lights:
         is_too_new = light.admits_one and ahead > self._missed(entry) / _GREENS_A_PLACE
         if (is_in_the_way or is_too_new) and driver.is_past(since + light.gap_s):
             return self._come_back(entry, light)
-        if not self._may_wait_until(since + light.wait_s(clock_s, ahead)):
+        is_moving_off = not light.admits_one and light.wait_s(self._clock_s, 0) == 0
+        goes_at = driver.now - light.gap_s if is_moving_off else since + light.wait_s(clock_s, ahead)
+        if not self._may_wait_until(goes_at):
             return self._come_back(entry, light)
         moves_at = since + light.wait_s(clock_s, 0) + (ahead + 1) * light.gap_s
         return Wait(moves_at, moves_at + light.gap_s)
 
     def _missed(self, entry: Entry) -> float:
-        """How many greens it has let pass since it took its ticket."""
+        """How many greens it has let pass since the time on its ticket."""
         mouth, taken_at = self._ticket
         return (self._driver.now - taken_at) / self._light(entry).period_s if mouth == entry.mouth else 0.0
 
     def _may_wait_until(self, at: float) -> bool:
-        return at + self._driver.pace.leg_s <= self._driver.trail.since + _LONGEST_WAIT_S
+        driver = self._driver
+        longest_s = _LONGEST_WAIT_IN_FILE_S if driver.here in driver.road_map.narrow else _LONGEST_WAIT_S
+        return at + driver.pace.leg_s <= driver.trail.since + longest_s
 
     def _come_back(self, entry: Entry, light: Light) -> ComeBack:
         driver = self._driver
         if is_new := self._ticket[0] != entry.mouth:
-            self._ticket = entry.mouth, driver.now
+            self._ticket = entry.mouth, self._set_off_at
         to_green_s = light.period_s - light.into_green_s(self._clock_s)
         least_s = _LEGS_AWAY * driver.pace.leg_s
         if not light.admits_one:
@@ -156,7 +163,12 @@ class Lights:
         return self._let_in[0] == entry.mouth and not self._driver.is_past(self._let_in[1])
 
     def _heeds(self, entry: Entry) -> bool:
-        return self._driver.now < self._heeded_until.get(entry.mouth, -inf)
+        driver = self._driver
+        if driver.escapes and (self._ticket[0] is not None or not self._may_wait_until(driver.now)):
+            return False  # it has been turned away, and has no other way to go
+        if not (driver.seems_alone or self._light(entry).admits_one):
+            return True
+        return driver.now < self._heeded_until.get(entry.mouth, -inf)
 
     def _light(self, entry: Entry) -> Light:
         return self._passages.light(entry, self._context.handling_s)

@@ -23,6 +23,8 @@ from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre
 from skerry.robot.traffic.rests import Rest
 
 _FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
+_IN_A_BACKLOG = (2, 5)
+"""It then tries one of these places, by lot. Turning in is so slow that one entry starves the berths."""
 _CUT_IN_CELLS = 30  # before the bay
 _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
@@ -48,7 +50,9 @@ class Visit(Errand):
         straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
-        self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
+        self._entry = self._way[-1]
+        if bay.is_off_the_road and bay.line:
+            self._entry = bay.line[: _FIRST_TRY if may_cut_in else driver.random.randint(*_IN_A_BACKLOG)][-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
         self._passes_the_line = False
