@@ -172,6 +172,9 @@ class Base:
     def add_closing_up(self) -> None:
         """Has the vehicle creep on until it only just counts as being on the first cell of its way."""
         middle = self.limits.middle(self.way[0])
+        bend_rad = remainder(phase(middle - self._end) - self._heading, tau)
+        if self._swings_too_far(bend_rad, 0.0):
+            self._add_turn_by(bend_rad, self.way[0])
         self._end = end = middle + rect(_JUST_ON_M, phase(self._end - middle))
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
 
@@ -258,8 +261,13 @@ class Base:
         return remainder(self._next_heading() - self._heading, tau)
 
     def _next_heading(self) -> float:
-        run = self.limits.middle(self.way[self.steps + 1]) - self._end
-        return phase(run) if abs(run) > 2 * ON_A_POINT_M else self._heading
+        """An elevator's step has no length, and so keeps the heading."""
+        start, goal = map(self.limits.middle, self.next_step)
+        return (
+            phase(goal - self._end)
+            if min(abs(goal - start), abs(goal - self._end)) >= LEAST_M
+            else self._heading
+        )
 
     def _add(self, point: Point) -> None:
         self._new_points.append(point)
