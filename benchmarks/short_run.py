@@ -1,35 +1,44 @@
 """What limits a large real run, from its beginning alone.
 
-    python benchmarks/short_run.py SCENARIO SEED WARMUP_S DURATION_S
+    python benchmarks/short_run.py SCENARIO SEED WARMUP_S DURATION_S [DRAIN_S]
 
-It runs a copy of the scenario with those two times and a drain of 15 s, and prints what each kind of process
-takes, how the emulator kept up, and which promises were broken.
+It runs a copy of the scenario with those times, and a drain of 15 s unless one is given. It prints what each
+kind of process takes, what the machine was short of, which promises were broken, and the slowest allocations.
 """
 
 import json
+import os
 import re
 import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from itertools import pairwise
+from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from threading import Thread
 
+import numpy as np
 import psutil
 from where_time_goes import watch
 
-from skerry_testbed.history import events, read_history
+from skerry.model.node_names import NOBODY
+from skerry_testbed.checker import Evidence
+from skerry_testbed.checker.metrics.allocation import parcel_metrics
+from skerry_testbed.history import History, events, read_history
 from skerry_testbed.world.scenario import read_scenario
 
+SPANS = 9
 FIGURES = (
     "cores",
     "saved",
     "refusals",
-    "emulator_lag_p99_ms",
-    "frames_sent_s",
     "allocation_s",
     "belt_wait_s",
     "claims_kept",
+    "urgent_parcels_late",
+    "longest_disagreement_s",
 )
 
 
@@ -43,25 +52,82 @@ def shortened(scenario: Path, warmup_s: str, duration_s: str) -> str:
     return f"warmup_s = {warmup_s}\nduration_s = {duration_s}\n{''.join(kept)}"
 
 
-def course(out: Path, every_s: int = 10) -> list[str]:
-    """From the start on: the cores of robots and of induct stations, frames sent, and the worst lag."""
-    history, sums, lags_ms = read_history(out), defaultdict(Counter), defaultdict(float)
+def machine_readings() -> dict[str, float]:
+    """Totals that only grow: seconds of the processors, seconds for which a task stalled, and writes."""
+    times, disks = psutil.cpu_times(), psutil.disk_io_counters()
+    stalled_s = {
+        f"{what} stall": int(path.read_text().split()[4].removeprefix("total=")) / 1e6
+        for what in ("cpu", "io")
+        if (path := Path("/proc/pressure", what)).exists()
+    }
+    return {"steal": times.steal, **stalled_s, "thousand writes": disks.write_count / 1000 if disks else 0}
+
+
+def watch_machine(readings: list[dict[str, float]], spans: int, every_s: int) -> None:
+    readings.append(machine_readings())
+    for _ in range(spans):
+        time.sleep(every_s)
+        readings.append(machine_readings())
+
+
+def course(history: History, readings: list[dict[str, float]], every_s: int) -> list[str]:
+    """From the start on, and for each span: what there was in a second, and the worst lag and save."""
+    rows = defaultdict(Counter)
     for usage in history.of(events.Usage):
-        sums[usage.kind][int(usage.t - 1) // every_s] += usage.cpu_s / every_s
+        if usage.kind in ("robot", "induct"):
+            rows[usage.kind][int(usage.t - 1) // every_s] += usage.cpu_s / every_s
     for traffic in history.of(events.Traffic):
-        sums["thousand frames"][int(traffic.t - 2.5) // every_s] += traffic.frames_sent / every_s / 1000
-    for lag in history.of(events.Lag):
-        span = int(lag.t - 2.5) // every_s
-        lags_ms[span] = max([lags_ms[span], *lag.ms])
-    rows = {name: sums[name] for name in ("robot", "induct", "thousand frames")} | {"lag ms": lags_ms}
-    return [f"{name}: {' '.join(f'{row[span]:.3g}' for span in sorted(row))}" for name, row in rows.items()]
+        rows["thousand frames"][int(traffic.t - 2.5) // every_s] += traffic.frames_sent / every_s / 1000
+    for span, (before, after) in enumerate(pairwise(readings)):
+        for name in after:
+            rows[name][span] = (after[name] - before[name]) / every_s
+    saved_at = {ack.task: ack.t for ack in reversed(history.of(events.Ack))}
+    worst = [
+        *(("lag ms", lag.t - 2.5, max(lag.ms, default=0)) for lag in history.of(events.Lag)),
+        *(("save s", one.t, saved_at.get(one.task, inf) - one.t) for one in history.of(events.Submit)),
+    ]
+    for name, t, value in worst:
+        rows[name][int(t) // every_s] = max(rows[name][int(t) // every_s], value)
+    spans = range(len(readings) - 1)
+    return [f"{name}: {' '.join(brief(row[span]) for span in spans)}" for name, row in rows.items()]
 
 
-def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
+def brief(value: float) -> str:
+    return f"{value:.0f}" if value >= 100 else f"{round(value, 2):.3g}"
+
+
+def slow_allocations(evidence: Evidence, rows: int = 5) -> list[str]:
+    """A sample of the slowest 2%."""
+    parcels = [
+        one
+        for one in parcel_metrics(evidence)
+        if one.allocation_s is not None and not one.small_group and one.t >= evidence.start.warmup_s
+    ]
+    slowest = sorted(parcels, key=lambda one: -one.allocation_s)[: 1 + len(parcels) // 50]
+    lines = ["saved at: allocated after; named by one node, half, 98% and all; claimants"]
+    for one in slowest[:: max(1, len(slowest) // rows)][:rows]:
+        saved_at, track = evidence.parcels[one.task].ack.t, evidence.tracks.get(one.task)
+        if track is not None and (by_then := track.t <= saved_at + one.allocation_s + 1e-6).any():
+            firsts_s = track.t[np.unique(track.node_index[by_then], return_index=True)[1]] - saved_at
+            stages = " ".join(map(brief, np.quantile(firsts_s, (0, 0.5, 0.98, 1))))
+            claimants = set(track.claimant[by_then].tolist()) - {NOBODY}
+            lines.append(f"{saved_at:.0f}: {brief(one.allocation_s)}; {stages}; {len(claimants)}")
+    return lines
+
+
+def verdict(out: Path) -> list[str]:
+    report = json.loads((out / "report.json").read_text(), parse_float=lambda text: round(float(text), 2))
+    figures = "; ".join(f"{name} {report.get(name)}" for name in FIGURES).replace("'", "")
+    others = [f"{one['promise']} {one['status']}" for one in report["promises"] if one["status"] != "kept"]
+    return [figures, f"promises not kept: {', '.join(others) or 'none'}"]
+
+
+def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str = "15") -> int:
+    every_s, readings = max(10, int(duration_s) // SPANS), []
     with TemporaryDirectory() as folder:
         copy, out, began = Path(folder, "short.toml"), Path(folder, "run"), time.monotonic()
         copy.write_text(shortened(Path(scenario), warmup_s, duration_s))
-        options = ["--seed", seed, "--drain", "15", "--out", out]
+        options = ["--seed", seed, "--drain", drain_s, "--out", out]
         run = subprocess.Popen(
             [sys.executable, "-m", "skerry", "run", copy, *options], stdout=subprocess.DEVNULL
         )
@@ -69,18 +135,20 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
             if run.poll() is not None:
                 return run.returncode
             time.sleep(0.1)
-        ready = time.monotonic()
+        ready, spans = time.monotonic(), int(duration_s) // every_s
+        Thread(target=watch_machine, args=(readings, spans, every_s), daemon=True).start()
         time.sleep(float(warmup_s))
-        processes = watch(run.pid, float(duration_s) - float(warmup_s))
+        processes = watch(run.pid, float(duration_s) - float(warmup_s), every_s)
         used_gb, watched = psutil.virtual_memory().used / 1e9, time.monotonic()
         print(*processes, f"{ready - began:.0f} s to start, {used_gb:.0f} GB in use", sep="\n", flush=True)
         run.wait()
         print(f"{time.monotonic() - watched:.0f} s to end")
         if (out / "report.json").exists():
-            report = json.loads((out / "report.json").read_text())
-            print(*(f"{name} {report[name]}" for name in FIGURES), sep="; ")
-            print(*(f"{one['promise']} {one['status']}" for one in report["promises"]), sep=", ")
-            print("every 10 s", *course(out), sep="\n")
+            print(*verdict(out), sep="\n", flush=True)
+            history = read_history(out)
+            print(f"every {every_s} s", *course(history, readings, every_s), sep="\n")
+            print(*(f"{name} {count}" for name, count in history.counters.most_common(6)), sep=", ")
+            print(*slow_allocations(Evidence(history, len(os.sched_getaffinity(0)))), sep="\n")
     return run.returncode
 
 

@@ -13,7 +13,7 @@ import re
 import subprocess
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from math import inf, nan
 from pathlib import Path
@@ -39,9 +39,9 @@ SAMPLE_S = 10
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 
 
-def read_processes(root: int) -> dict[int, tuple[str, np.ndarray]]:
+def read_processes(root: int, blocked_in: Counter[str]) -> dict[int, tuple[str, np.ndarray]]:
     """Each one's kind, its seconds as user, in the kernel and queued, whether a thread is blocked, and when
-    that was read. Reading thousands of processes takes seconds."""
+    that was read. Reading thousands of processes takes seconds. It counts where blocked threads wait."""
     found = {}
     for process in [psutil.Process(root), *psutil.Process(root).children(recursive=True)]:
         with suppress(OSError):
@@ -49,18 +49,20 @@ def read_processes(root: int) -> dict[int, tuple[str, np.ndarray]]:
             name, _, rest = Path(f"/proc/{process.pid}/stat").read_text().partition("(")[2].rpartition(") ")
             user_s, kernel_s = (int(ticks) / TICKS_A_SECOND for ticks in rest.split()[11:13])
             queued_s = sum(int((one / "schedstat").read_text().split()[1]) for one in threads) / 1e9
-            is_blocked = any(") D " in (one / "stat").read_text() for one in threads)
+            waits = [(one / "wchan").read_text() for one in threads if ") D " in (one / "stat").read_text()]
             kind = re.sub(r"-?\d+$", "", name)
-            found[process.pid] = kind, np.array([user_s, kernel_s, queued_s, is_blocked, time.monotonic()])
+            blocked_in.update(f"{kind} {where}" for where in waits)
+            found[process.pid] = kind, np.array([user_s, kernel_s, queued_s, bool(waits), time.monotonic()])
     return found
 
 
-def watch(root: int, for_s: float) -> list[str]:
-    began, first, blocked = time.monotonic(), read_processes(root), defaultdict(list)
+def watch(root: int, for_s: float, every_s: float = SAMPLE_S) -> list[str]:
+    blocked_in, blocked = Counter[str](), defaultdict(list)
+    began, first = time.monotonic(), read_processes(root, blocked_in)
     last = first
-    while time.monotonic() + SAMPLE_S < began + for_s:
-        time.sleep(SAMPLE_S)
-        last = read_processes(root)
+    while time.monotonic() + every_s < began + for_s:
+        time.sleep(every_s)
+        last = read_processes(root, blocked_in)
         for kind, readings in last.values():
             blocked[kind].append(readings[3])
     shares = defaultdict(list)
@@ -70,11 +72,11 @@ def watch(root: int, for_s: float) -> list[str]:
     lines = ["kind: processes; cores; % user/kernel/queued/disk; % busy p50/p90/max"]
     for kind, rows in sorted(shares.items()):
         busy = np.array(rows)[:, :2].sum(axis=1)
-        if busy.sum() > 0.02:
-            means = "/".join(f"{100 * share:.2f}" for share in (*np.mean(rows, axis=0), fmean(blocked[kind])))
+        if busy.sum() > 0.2:
+            means = "/".join(f"{100 * share:.2g}" for share in (*np.mean(rows, axis=0), fmean(blocked[kind])))
             spread = "/".join(f"{100 * share:.1f}" for share in np.percentile(busy, [50, 90, 100]))
             lines.append(f"{kind}: {len(rows)}; {busy.sum():.2f}; {means}; {spread}")
-    return lines
+    return [*lines, "blocked: " + ", ".join(f"{where} {n}" for where, n in blocked_in.most_common(4))]
 
 
 def spread_of(name: str, values: list[float]) -> str:
