@@ -12,8 +12,8 @@ import re
 import subprocess
 import sys
 import time
-from collections import Counter, defaultdict
-from itertools import pairwise
+from collections import Counter, defaultdict, deque
+from itertools import pairwise, takewhile
 from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -30,6 +30,7 @@ from skerry_testbed.history import History, events, read_history
 from skerry_testbed.world.scenario import read_scenario
 
 SPANS = 9
+STARTED = "node processes in"  # what a run says at its second 0
 FIGURES = (
     "cores",
     "saved",
@@ -37,7 +38,7 @@ FIGURES = (
     "allocation_s",
     "belt_wait_s",
     "claims_kept",
-    "urgent_parcels_late",
+    "missed_cutoffs",
     "longest_disagreement_s",
 )
 
@@ -117,7 +118,7 @@ def slow_allocations(evidence: Evidence, rows: int = 5) -> list[str]:
 
 def verdict(out: Path) -> list[str]:
     report = json.loads((out / "report.json").read_text(), parse_float=lambda text: round(float(text), 2))
-    figures = "; ".join(f"{name} {report.get(name)}" for name in FIGURES).replace("'", "")
+    figures = "; ".join(f"{name} {report.get(name)}" for name in FIGURES).translate(str.maketrans("", "", "':,"))
     others = [f"{one['promise']} {one['status']}" for one in report["promises"] if one["status"] != "kept"]
     return [figures, f"promises not kept: {', '.join(others) or 'none'}"]
 
@@ -128,13 +129,12 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str 
         copy, out, began = Path(folder, "short.toml"), Path(folder, "run"), time.monotonic()
         copy.write_text(shortened(Path(scenario), warmup_s, duration_s))
         options = ["--seed", seed, "--drain", drain_s, "--out", out]
-        run = subprocess.Popen(
-            [sys.executable, "-m", "skerry", "run", copy, *options], stdout=subprocess.DEVNULL
-        )
-        while not (out / "endpoints.json").exists():
-            if run.poll() is not None:
-                return run.returncode
-            time.sleep(0.1)
+        command = [sys.executable, "-m", "skerry", "run", copy, *options]
+        run = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        said = deque(takewhile(lambda line: STARTED not in line, run.stderr), maxlen=5)
+        if run.poll() is not None:
+            sys.exit("".join(said))
+        Thread(target=said.extend, args=(run.stderr,), daemon=True).start()
         ready, spans = time.monotonic(), int(duration_s) // every_s
         Thread(target=watch_machine, args=(readings, spans, every_s), daemon=True).start()
         time.sleep(float(warmup_s))
@@ -143,12 +143,13 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str 
         print(*processes, f"{ready - began:.0f} s to start, {used_gb:.0f} GB in use", sep="\n", flush=True)
         run.wait()
         print(f"{time.monotonic() - watched:.0f} s to end")
-        if (out / "report.json").exists():
-            print(*verdict(out), sep="\n", flush=True)
-            history = read_history(out)
-            print(f"every {every_s} s", *course(history, readings, every_s), sep="\n")
-            print(*(f"{name} {count}" for name, count in history.counters.most_common(6)), sep=", ")
-            print(*slow_allocations(Evidence(history, len(os.sched_getaffinity(0)))), sep="\n")
+        if not (out / "report.json").exists():
+            sys.exit("".join(said))
+        print(*verdict(out), sep="\n", flush=True)
+        history = read_history(out)
+        print(f"every {every_s} s", *course(history, readings, every_s), sep="\n")
+        print(*(f"{name} {count}" for name, count in history.counters.most_common(6)), sep=", ")
+        print(*slow_allocations(Evidence(history, len(os.sched_getaffinity(0)))), sep="\n")
     return run.returncode
 
 

@@ -137,6 +137,10 @@ class SyncThread:
         self._logic_thread = threading.current_thread()
         self._executor = ThreadPoolExecutor(1, "sync")
 
+    def start(self) -> None:
+        """The first commit would start it too. A thread keeps the priority that its creator had then."""
+        self._executor.submit(int).result()
+
     def commit(self, disk: Disk, changes: Mapping[str, bytes | None]) -> None:
         """A vehicle's driver may call it from a thread of its own, which must not touch the bidder."""
         commit = self._executor.submit(disk.commit, changes)

@@ -16,13 +16,14 @@ from tempfile import TemporaryDirectory
 from typing import NoReturn
 
 from skerry.model.node_names import Kind, kind_of, name_of
-from skerry.model.ports import Recorder
+from skerry.model.ports import Disk, Recorder
 from skerry.runtime.assembly import Assembly
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.udp_link import UdpLink
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
 from skerry.runtime.robot_process import run_robot
+from skerry.runtime.slow_syncs import DiskOnThread, SyncThread
 from skerry.site_plan import LabelledDisk
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.dispatched_radio import radio_of
@@ -56,7 +57,6 @@ def warm_up(run_context: RunContext) -> None:
 def run_node(run_context: RunContext, spawn: Spawn) -> NoReturn:
     incarnation = _Incarnation(run_context, spawn)
     if kind_of(spawn.node) is Kind.ROBOT:
-        os.nice(_ROBOTS_NICENESS)
         incarnation.as_robot()
     if kind_of(spawn.node) is Kind.INDUCT:
         incarnation.as_induct()
@@ -80,6 +80,7 @@ class _Incarnation:
         self._disk = RollbackDisk(
             folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks, undo_folder
         )
+        self._syncs: SyncThread | None = None
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
@@ -87,6 +88,11 @@ class _Incarnation:
         self._clock = DriftingClock(Random().uniform(0, _UPTIME_S), rate).now
 
     def as_robot(self) -> NoReturn:
+        """Its syncs go before the logic of all robots. Linux lets only so many writes to the machine's one
+        disk be under way, and a thread holds its turn while it waits for a processor (journal 2920)."""
+        self._syncs = SyncThread()
+        self._syncs.start()
+        os.nice(_ROBOTS_NICENESS)  # of this thread alone
         radio = radio_of(self._run_context, self._node)
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         assembly = self._assemble(recorder, Random())
@@ -141,8 +147,11 @@ class _Incarnation:
 
     def _transfer_file(self, name: str) -> LabelledDisk:
         """It is always kept, whatever a fault does to the node's own disk."""
-        file = SqliteDisk(self._disk.home.parent / f"{name}.sqlite")
+        file = self._as_used(SqliteDisk(self._disk.home.parent / f"{name}.sqlite"))
         return LabelledDisk(file, self._run_context.plan.site, self._node, name)
+
+    def _as_used(self, disk: Disk) -> Disk:
+        return DiskOnThread(disk, self._syncs) if self._syncs else disk
 
     def _await_start(self) -> None:
         self._world_client.say_hello()
@@ -168,7 +177,7 @@ class _Incarnation:
         def wall() -> float:
             return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._node_index])
 
-        site, plan = self._run_context.site, self._run_context.plan
-        assembly = Assembly(self._node, site.computer(self._node, plan, self._disk, random, wall, recorder))
+        site, plan, disk = self._run_context.site, self._run_context.plan, self._as_used(self._disk)
+        assembly = Assembly(self._node, site.computer(self._node, plan, disk, random, wall, recorder))
         declare_hardware(assembly.context, fleet_setup.scenario)
         return assembly
