@@ -169,6 +169,8 @@ class Site:
             + f"\n[robot]\neject_patience_s = {self.rules['give_up_s']}\n",
         )
         self.edit("handling_s = 3.0", "handling_s = 1.0")
+        if vehicles:
+            self.edit(r"\[robot\]", "[equipment]\nsteers_round = true\n\n[robot]")
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
@@ -423,7 +425,8 @@ class Site:
 
     def _deck(self, robot: str) -> Any:
         rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
-        return msgpack.decode(rows["deck"])
+        deck = msgpack.decode(rows["deck"])
+        return deck | {"label": deck["positions"][0].get("label")}  # the audit's robots have one position
 
     def _look_at_deck(self, robot: str, t: float) -> None:
         """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""

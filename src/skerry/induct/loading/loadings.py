@@ -57,7 +57,7 @@ class Loadings:
         if self._drains.has_caught_up and not self._ledger.in_touch:
             self._cut_off_at = now
 
-    def begin(self, award: Award, parcel: Parcel, rank_s: float, now: float) -> Loading:
+    def begin(self, award: Award, parcel: Parcel, rank_s: float, trip: int, now: float) -> Loading:
         """The belt has just accepted the order."""
         held = (other for other in self.in_doubt.values() if other.stage is Stage.HELD)
         assert not any(held), "one loading at a time can be called off"
@@ -68,6 +68,7 @@ class Loadings:
             doublings = min(max(self._ledger.rows[award.task].call_offs - parcel.absences, 0), _DOUBLINGS_MAX)
             loading.call_off_at = now + _COMMIT_S * 2**doublings
             loading.check_at = now if now < self._cut_off_at + _NEWS_S else now + _COMMIT_S
+        loading.trip = trip
         self._add(loading)
         self._latest = loading, self._ledger.rows[award.task].call_offs
         return loading
@@ -102,7 +103,8 @@ class Loadings:
             self._free_of_its_carrier(row)
 
     def _free_of_its_carrier(self, row: Row) -> None:
-        self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, hold=b"", call_offs=row.call_offs + 1))
+        freed = replace(row, carrier=NOBODY, speed_m_s=0.0, hold=b"", trip=0)
+        self._ledger.write(replace(freed, call_offs=row.call_offs + 1))
 
     def on_change(self, row: Row) -> None:
         committed = self._ledger.committed.get(row.task)
@@ -185,7 +187,7 @@ class Loadings:
     def _count_doubt(self, loading: Loading, gap_s: float, *, is_put_off: bool) -> None:
         """A station that is cut off may not hear the vehicle either. One with no mirrors can always commit,
         and can't tell its own dead cable from the others', so for it that excuse has a limit."""
-        if not self._ledger.in_touch or self._ledger.disk_failing:
+        if not self._ledger.in_touch or self._ledger.disk_failing or self._context.orders.has_a_pause:
             return
         limit_s = self._config.standstill_max_s
         if loading.put_off_s >= limit_s and self._belt.still_has(loading.task):  # it would end `no_robot`
@@ -224,7 +226,8 @@ class Loadings:
         elif row.carrier == NOBODY:
             # The station may die in the pick, and lose all that it has.
             row = replace(row, was_unseen=self._belt.has_a_sensor(), hold=self._belt.hold_of(task))
-            self._ledger.write(replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s))
+            row = replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s, trip=loading.trip)
+            self._ledger.write(row)
         elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
             if committed.carrier != loading.robot:
                 self._on(loading, Event.MAY_HAVE_LEFT)

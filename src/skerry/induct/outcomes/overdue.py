@@ -39,6 +39,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.chutes.states import ChuteStates
+from skerry.induct.companions import Companions
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_leases import SUMMED_PATIENCES, CarrierLeases
@@ -90,6 +91,7 @@ class OverdueTracker:
         inherited: InheritedWaits,
         chutes: ChuteStates,
         recall: PermitRecall,
+        companions: Companions,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -107,7 +109,7 @@ class OverdueTracker:
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask, ledger.once_synced)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
-        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends)
+        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends, companions)
         self._trips, self._timers = self._leases.trips, self._leases.timers
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 
@@ -127,7 +129,8 @@ class OverdueTracker:
         row = self._ledger.rows.get(task)
         if row is None or not row.open:
             self._open.pop(task, None)
-            self._timers.pop(task, None)
+            if self._timers.pop(task, None) and row and row.end.kind is OutcomeKind.DELIVERED:
+                self._renew_companions(row, row.eject, now, is_on_time=True)
             return
         self._leases.on_change(row, now, is_inherited=task not in self._open)
         self._open[task] = now
@@ -144,19 +147,23 @@ class OverdueTracker:
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
         self._leases.count(tick_s, now, halted=halted, commits=commits)
+        for task, doubt in self._handover.doubts.items() if self._handover else ():
+            if doubt.lasted_s >= self._config.overdue_s and (row := self._ledger.rows.get(task)):
+                self._leases.on_late_loading(row, now)
         self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
+        robots_s = 0.0 if self._context.orders.has_a_pause else tick_s
         if commits:
-            self._end_unsettled(tick_s, now)
+            self._end_unsettled(robots_s, now)
         if self._can_decide:
-            self._end_inherited(tick_s, now)
+            self._end_inherited(robots_s, now)
             for row in self.open_rows():
                 if Evidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
-            for task, kind in in_vain.items():
+            for task, kind in () if self._is_paused else in_vain.items():
                 if task in self._open and not self._may_yet_answer(kind, self._ledger.rows[task].eject):
                     self._end(self._ledger.rows[task], kind, kind.name.lower())
         rows = self.open_rows()
@@ -257,6 +264,7 @@ class OverdueTracker:
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
                 wait_s = self._trips.report_s(row) + self._config.overdue_s + timer.halted_s
+                wait_s += self._leases.rest_of_tour_s(row)
                 if not timer.has_been_answered_for(wait_s, now):
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
@@ -276,7 +284,14 @@ class OverdueTracker:
         _, overdue, at_eject = row.carrier_status
         if is_renewed and is_on_time and (overdue or (station == row.eject and not at_eject)):
             self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
+        if is_renewed:
+            self._renew_companions(row, station, now, is_on_time=is_on_time or station == row.eject)
         return is_renewed
+
+    def _renew_companions(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> None:
+        for other in self._leases.renew_companions(row, station, now, is_on_time=is_on_time):
+            if is_on_time and other.carrier_status.overdue and not self.eject_monitor.is_silent(other.eject):
+                self._write_status(other, overdue=False, at_eject=other.carrier_status.at_eject)
 
     def _end_dropped(self, row: Row) -> None:
         """The belt's sensor may show the pick only after the receipt has come."""
@@ -300,7 +315,9 @@ class OverdueTracker:
     def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
         is_on_the_belt = self._handover is not None and row.task in self._handover.parcels
         is_in_sight = is_on_the_belt or is_at_a_chute
-        if not self._dead_ends.is_stranded(row, self._open[row.task], is_in_sight=is_in_sight):
+        if self._is_paused or not self._dead_ends.is_stranded(
+            row, self._open[row.task], is_in_sight=is_in_sight
+        ):
             return
         if is_on_the_belt:
             self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
@@ -366,6 +383,11 @@ class OverdueTracker:
                 self._ledger.write(replace(row, void=True))
 
     @property
+    def _is_paused(self) -> bool:
+        """While the whole fleet is paused, chutes may be left full, or be switched off."""
+        return self._context.orders.fleet_is_paused
+
+    @property
     def _can_decide(self) -> bool:
         return self._ledger.in_touch and not self._ledger.disk_failing
 
@@ -389,7 +411,7 @@ class OverdueTracker:
             self._handover.withhold(eject, True)
         if self._eject_prober and self.eject_monitor.has_just_fallen_silent(eject):
             self._eject_prober.on_fallen_silent(eject)
-        if self._dead_ends.is_gone(eject):
+        if self._dead_ends.is_gone(eject) and not self._is_paused:
             for row in rows:
                 if row.eject != eject:
                     continue
