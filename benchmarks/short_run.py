@@ -79,6 +79,7 @@ def course(history: History, readings: list[dict[str, float]], every_s: int) -> 
             rows[usage.kind][int(usage.t - 1) // every_s] += usage.cpu_s / every_s
     for traffic in history.of(events.Traffic):
         rows["thousand frames"][int(traffic.t - 2.5) // every_s] += traffic.frames_sent / every_s / 1000
+        rows["MB"][int(traffic.t - 2.5) // every_s] += traffic.robot_tx_bytes / every_s / 1e6
     for span, (before, after) in enumerate(pairwise(readings)):
         for name in after:
             rows[name][span] = (after[name] - before[name]) / every_s
@@ -104,8 +105,12 @@ def slow_allocations(evidence: Evidence, rows: int = 5) -> list[str]:
         for one in parcel_metrics(evidence)
         if one.allocation_s is not None and not one.small_group and one.t >= evidence.start.warmup_s
     ]
+    ranks_s = np.percentile([one.allocation_s for one in parcels], [75, 90, 97], method="inverted_cdf")
     slowest = sorted(parcels, key=lambda one: -one.allocation_s)[: 1 + len(parcels) // 50]
-    lines = ["saved at: allocated after; named by one node, half, 98% and all; claimants"]
+    lines = [
+        f"allocation p75, p90 and p97: {' '.join(map(brief, ranks_s))}",
+        "saved at: allocated after; named by one node, half, 98% and all; claimants",
+    ]
     for one in slowest[:: max(1, len(slowest) // rows)][:rows]:
         saved_at, track = evidence.parcels[one.task].ack.t, evidence.tracks.get(one.task)
         if track is not None and (by_then := track.t <= saved_at + one.allocation_s + 1e-6).any():
@@ -148,7 +153,7 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str 
         print(*verdict(out), sep="\n", flush=True)
         history = read_history(out)
         print(f"every {every_s} s", *course(history, readings, every_s), sep="\n")
-        print(*(f"{name} {count}" for name, count in history.counters.most_common(6)), sep=", ")
+        print(*(f"{name} {count}" for name, count in history.counters.most_common(4)), sep=", ")
         print(*slow_allocations(Evidence(history, len(os.sched_getaffinity(0)))), sep="\n")
     return run.returncode
 

@@ -45,6 +45,7 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
+_STRAINS_A_QUESTION = float(__import__("os").environ.get("K_Q", 30))
 _CHANGES_KEPT = 4
 _PUSH_AFTER_S = 0.01
 """A change that is younger than this may still be on its way."""
@@ -214,3 +215,4 @@ class AntiEntropy:
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
             self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s
+        self._rested_s = max(self._rested_s, logical_now_s + _STRAINS_A_QUESTION * self._naps.strain.late_s)
