@@ -25,7 +25,7 @@ from where_time_goes import watch
 
 from skerry.model.node_names import NOBODY
 from skerry_testbed.checker import Evidence
-from skerry_testbed.checker.metrics.allocation import parcel_metrics
+from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metrics
 from skerry_testbed.history import History, events, read_history
 from skerry_testbed.world.scenario import read_scenario
 
@@ -71,8 +71,10 @@ def watch_machine(readings: list[dict[str, float]], spans: int, every_s: int) ->
         readings.append(machine_readings())
 
 
-def course(history: History, readings: list[dict[str, float]], every_s: int) -> list[str]:
-    """From the start on, and for each span: what there was in a second, and the worst lag and save."""
+def course(
+    history: History, parcels: list[ParcelMetrics], readings: list[dict[str, float]], every_s: int
+) -> list[str]:
+    """From the start on, and for each span: what there was in a second, and the worst of three delays."""
     rows = defaultdict(Counter)
     for usage in history.of(events.Usage):
         if usage.kind in ("robot", "induct"):
@@ -86,6 +88,7 @@ def course(history: History, readings: list[dict[str, float]], every_s: int) -> 
     saved_at = {ack.task: ack.t for ack in reversed(history.of(events.Ack))}
     worst = [
         *(("lag ms", lag.t - 2.5, max(lag.ms, default=0)) for lag in history.of(events.Lag)),
+        *(("allocation s", one.t, one.allocation_s) for one in parcels),
         *(("save s", one.t, saved_at.get(one.task, inf) - one.t) for one in history.of(events.Submit)),
     ]
     for name, t, value in worst:
@@ -98,13 +101,9 @@ def brief(value: float) -> str:
     return f"{value:.0f}" if value >= 100 else f"{round(value, 2):.3g}"
 
 
-def slow_allocations(evidence: Evidence, rows: int = 5) -> list[str]:
+def slow_allocations(evidence: Evidence, parcels: list[ParcelMetrics], rows: int = 3) -> list[str]:
     """A sample of the slowest 2%."""
-    parcels = [
-        one
-        for one in parcel_metrics(evidence)
-        if one.allocation_s is not None and not one.small_group and one.t >= evidence.start.warmup_s
-    ]
+    parcels = [one for one in parcels if one.t >= evidence.start.warmup_s]
     ranks_s = np.percentile([one.allocation_s for one in parcels], [75, 90, 97], method="inverted_cdf")
     slowest = sorted(parcels, key=lambda one: -one.allocation_s)[: 1 + len(parcels) // 50]
     lines = [
@@ -123,9 +122,15 @@ def slow_allocations(evidence: Evidence, rows: int = 5) -> list[str]:
 
 def verdict(out: Path) -> list[str]:
     report = json.loads((out / "report.json").read_text(), parse_float=lambda text: round(float(text), 2))
-    figures = "; ".join(f"{name} {report.get(name)}" for name in FIGURES).translate(str.maketrans("", "", "':,"))
-    others = [f"{one['promise']} {one['status']}" for one in report["promises"] if one["status"] != "kept"]
-    return [figures, f"promises not kept: {', '.join(others) or 'none'}"]
+    figures = "; ".join(f"{name} {report.get(name)}" for name in FIGURES).translate(
+        str.maketrans("", "", "':,")
+    )
+    broken = [
+        f"promise {one['promise']} broken {one['broken']} times, first at {first['t']:.0f} s ({first['clause']})"
+        for one in report["promises"]
+        for first in one["violations"][:1]
+    ]
+    return [figures, *(broken or ["no promise broken"])]
 
 
 def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str = "15") -> int:
@@ -152,9 +157,13 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str, drain_s: str 
             sys.exit("".join(said))
         print(*verdict(out), sep="\n", flush=True)
         history = read_history(out)
-        print(f"every {every_s} s", *course(history, readings, every_s), sep="\n")
+        evidence = Evidence(history, len(os.sched_getaffinity(0)))
+        parcels = [
+            one for one in parcel_metrics(evidence) if not (one.allocation_s is None or one.small_group)
+        ]
+        print(f"every {every_s} s", *course(history, parcels, readings, every_s), sep="\n")
         print(*(f"{name} {count}" for name, count in history.counters.most_common(4)), sep=", ")
-        print(*slow_allocations(Evidence(history, len(os.sched_getaffinity(0)))), sep="\n")
+        print(*slow_allocations(evidence, parcels), sep="\n")
     return run.returncode
 
 
