@@ -66,7 +66,7 @@ def watch(root: int, for_s: float, every_s: float = SAMPLE_S) -> list[str]:
         for kind, readings in last.values():
             blocked[kind].append(readings[3])
     shares = defaultdict(list)
-    for pid in first.keys() & last.keys():
+    for pid in first.keys() & last.keys() if last is not first else ():
         grown = last[pid][1] - first[pid][1]
         shares[last[pid][0]].append(grown[:3] / grown[4])
     lines = ["kind: processes; cores; % user/kernel/queued/disk; % busy p50/p90/max"]

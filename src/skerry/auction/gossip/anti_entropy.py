@@ -45,7 +45,8 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
-_STRAINS_A_QUESTION = float(__import__("os").environ.get("K_Q", 30))
+_STRAINS_A_QUESTION = 30.0
+"""A node rests after each question for at least so many times its `strain`."""
 _CHANGES_KEPT = 4
 _PUSH_AFTER_S = 0.01
 """A change that is younger than this may still be on its way."""

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 @dataclass(frozen=True, slots=True)
 class GossipConfig:
     beacon_s: float = 0.25
-    wave_s: float = float(__import__("os").environ.get("K_WS", 0.2))
+    wave_s: float = 0.2
     """The time between two waves."""
     busy_robots: float = 700.0
     """Waves begin once news wakes this many robots in an average period: the fleet's size, times the share of
     recent periods that had news. A smaller fleet never has waves, since it can afford the quicker floods."""
-    wave_beacon_s: float = float(__import__("os").environ.get("K_WB", 0.33))
+    wave_beacon_s: float = 0.33
     """The time between a node's beacons while there are waves."""
     wave_copies: int = 2
     """A call is sent this many times at once, and so is a wave's frame beside a weak link."""

@@ -30,7 +30,7 @@ _TOLERANCE_S = 0.004
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
 _MOST_ROUND_TRIP_S = 0.12
-_STRAINS_A_ROUND_TRIP = float(__import__("os").environ.get("K_RT", 5))
+_STRAINS_A_ROUND_TRIP = 5.0
 
 
 class Naps:

@@ -17,7 +17,7 @@ from skerry.auction.consensus.records import KEY_BYTES
 from skerry.auction.gossip.inward import Inward
 from skerry.model.node_names import NOBODY, NodeId
 
-_WAVE_DUE_S = float(__import__("os").environ.get("K_DUE", 0.7))
+_WAVE_DUE_S = 0.7
 
 
 class OwnRecords:
