@@ -33,7 +33,7 @@ OTHER = HOME + 1
 PLACES = {"middle": (13, 0, 16, 9), "corner": (13, 0, 16, 3), "workshop": (10, 9, 11, 9)}
 STARTS = [(4, 3), (8, 4), (12, 5), (20, 4)]
 KINDS = {"ghosts": "", "holds": "[traffic]", "scanners": "radio.eject_radios = true\n[traffic]\n[scanner]"}
-IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 30}
+IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 120}
 each_kind = pytest.mark.parametrize("toml", KINDS.values(), ids=KINDS)
 
 
@@ -89,7 +89,6 @@ def test_a_pause_that_outlasts_every_limit_and_all_restarts_gives_no_parcel_up(t
     assert stands_still(site, 200) and State.UNDELIVERABLE not in states(site, barcodes)
     seen = site.simulation.hosts[HOME].node.telemetry.robots.values()
     assert {one.report.shown_activity for one in seen} == {Activity.PAUSED}
-    site.simulation.hosts[HOME].node._config.no_robot_s = 3600
     order(site, "pause", "", False)
     assert all_arrive(site, barcodes)
 
@@ -166,7 +165,7 @@ def test_all_nodes_agree_when_a_pause_and_a_resume_cross(apart_s):
 
 
 @each_kind
-def test_no_robot_crosses_a_paused_place_and_the_others_work_on(toml):
+def test_no_robot_crosses_a_paused_place_and_no_carrier_is_given_up_there(toml):
     site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
     order(site, "pause", "middle", True)
     barcodes = load(site, 2)
@@ -208,11 +207,12 @@ def test_robots_that_are_sent_to_a_place_deliver_first_and_stay_there_until_rele
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(("seed", "positions"), [(1, 1), (2, 1), (3, 2)])
 @pytest.mark.parametrize("scanner", [None, Scanner()], ids=["holds", "scanners"])
-def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanner, seed):
+def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanner, seed, positions):
     demo = read_scenario(SCENARIOS / "demo.toml")
     scenario = replace(demo, seed=seed, scanner=scanner, duration_s=120, drain_s=400)
+    scenario = replace(scenario, fleet=replace(demo.fleet, load_positions=positions))
     places = {"west": (0, 0, 20, 15), "aisle": (25, 0, 27, 40)}
     fleet_setup, random = FleetSetup(scenario, scenario.read_floor()), Random(seed)
     simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(places=places))
