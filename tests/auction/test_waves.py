@@ -258,3 +258,17 @@ def test_parents_are_the_least_deep_neighbours_of_the_latest_wave() -> None:
         waves.on_frame(sender, number, depth, now_s)
     assert waves.depth(now_s) == 5 and waves.depth(now_s + 1) == NO_DEPTH
     assert [waves.parent(turn) for turn in range(6)] == [2, 3, 2, 2, 3, 1]
+
+
+def test_calls_do_not_use_up_the_roots_share_of_a_crowded_air(busy: Line) -> None:
+    busy.gossip(MIDDLE).neighbours.set_rate(120)
+    busy.work(5)
+    record = busy.write(MIDDLE)
+    busy.work(0.3)
+    assert not busy.lacking(record)
+
+
+def test_a_relay_does_not_nap_between_waves(busy: Line) -> None:
+    relays = [node for node in LINE if not busy.gossip(node).neighbours.quiet]
+    busy.work(1)
+    assert relays and all(busy.rig.members[node].asleep_until < busy.rig.now - 1 for node in relays)

@@ -11,13 +11,10 @@ cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S, _STRAINS_A_ROUND_TRIP
 cdef class Naps:
     cdef public double round_trip_s, until_s, _longest_s, _delay_s, _calm_delay_s, _lateness_s, _news_s, _recent_news
     cdef double _nap_s, _rush_records, _quiet_naps, _late_naps
-    cdef double _heard_round_trip_s
     cdef Dice _dice
     cdef readonly Strain strain
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)
-    cpdef on_step(self, double now)
-    cdef _set_round_trip(self)
     cpdef bint in_rush(self, double logical_now_s)
     cpdef double take(self, double logical_now_s, bint quiet, bint weak)
     cdef double _recent_news_at(self, double logical_now_s)

@@ -38,7 +38,6 @@ class Naps:
         self.round_trip_s = _LEAST_ROUND_TRIP_S
         """About how long a frame and its answer take."""
         self.strain = Strain()
-        self._heard_round_trip_s = _LEAST_ROUND_TRIP_S
         self.until_s = 0.0
         """The end of the latest nap."""
         self._longest_s = config.nap_s if is_station else _LONGEST_NAP_S
@@ -61,15 +60,8 @@ class Naps:
             self._calm_delay_s = min(_SLOW_RADIO_S, max(_FAST_RADIO_S, calm_s))
         self._lateness_s = max(0.0, self._delay_s - self._calm_delay_s - _TOLERANCE_S)
         round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
-        self._heard_round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
-        self._set_round_trip()
-
-    def on_step(self, now: float) -> None:
-        self.strain.on_step(now)
-        self._set_round_trip()
-
-    def _set_round_trip(self) -> None:
-        self.round_trip_s = max(self._heard_round_trip_s, _STRAINS_A_ROUND_TRIP * self.strain.late_s)
+        round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
+        self.round_trip_s = max(round_trip_s, _STRAINS_A_ROUND_TRIP * self.strain.late_s)
 
     def in_rush(self, logical_now_s: float) -> bool:
         least = self._rush_records

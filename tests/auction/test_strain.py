@@ -1,0 +1,47 @@
+"""A node whose alarms ring late says less, so that a fleet which is short of processors can catch up."""
+
+from collections import Counter
+
+from skerry.auction.gossip.strain import Strain
+from tests.auction.rig import INDUCT, TICK_S, Rig
+
+
+def ring(strain: Strain, now: float, lateness_s: list[float], gap_s: float = 0.25) -> float:
+    for late_s in lateness_s:
+        strain.alarm_at = now + gap_s
+        strain.on_step(now := now + gap_s + late_s)
+    return now
+
+
+def test_a_pause_causes_no_strain() -> None:
+    strain, now = Strain(), 0.0
+    for _ in range(3):
+        now = ring(strain, now, [0.001] * 20 + [15.0])
+        assert strain.late_s == 0
+
+
+def test_strain_lasts_as_long_as_alarms_are_late_though_each_is_followed_by_a_prompt_one() -> None:
+    strain, now = Strain(), 0.0
+    for _ in range(20):
+        now = ring(strain, ring(strain, now, [0.5]), [0.0], gap_s=0.001)
+    assert strain.late_s > 0.15
+    ring(strain, now, [0.0] * 60)
+    assert strain.late_s == 0
+
+
+def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_that_lasts() -> None:
+    rig = Rig()
+    rig.station()
+    rig.robot(0, 90)
+    rig.run(3)
+    robot, answers = rig.members[0], Counter()
+    robot.participant._gossip._store.digest ^= 1
+    rig.members[INDUCT].participant._gossip._count = lambda counter: answers.update([counter])
+    for _ in range(2):
+        answers.clear()
+        for _ in range(40):
+            robot.running = False
+            rig.run(0.2 - TICK_S)
+            robot.running = True
+            rig.run(TICK_S)
+    assert 1 <= answers["gossip_summary_answered"] <= 10
