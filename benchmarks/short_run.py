@@ -126,7 +126,7 @@ def verdict(out: Path) -> list[str]:
         str.maketrans("", "", "':,")
     )
     broken = [
-        f"promise {one['promise']} broken {one['broken']} times, first at {first['t']:.0f} s ({first['clause']})"
+        f"promise {one['promise']} broken {one['broken']} times from {first['t']:.0f} s ({first['clause']})"
         for one in report["promises"]
         for first in one["violations"][:1]
     ]
