@@ -263,6 +263,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [2681](2681-what-a-lightly-loaded-station-does.md) What a lightly loaded station does, and the turns that it no longer takes.
 - [2720](2720-did-the-changes-add-up.md) Did the changes of 0.5.0 add up?
+- [2900](2900-backing-out-and-feeding-a-bay.md) Merges, backing out of a jam, heeding lights sooner, and why a faster bay did not shorten belt waits.
 - [2960](2960-sizing-a-fleet.md) Sizing a fleet.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.

@@ -15,3 +15,5 @@ Nothing. Bug 702 shows that more timers don't end such jams. Passages that are s
 
 ## With lanes and lights
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
+
+[Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.

@@ -32,3 +32,5 @@ Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is th
 
 ## With lanes and lights
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
+
+[Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.

@@ -68,3 +68,7 @@ Long stands became more common. Navigators alone shuttled for 400 s on 142 layou
 | Lanes and lights | 12 | 26 | 141 s |
 
 The whole fuzz seed 35910002 also has a stand of 61 s now, which was not traced.
+
+## Since then
+[Entry 2900](../2900-backing-out-and-feeding-a-bay.md) sorts these stands by cause, and removes two kinds. On 167 layouts, those with a stand of 60 s fell from 11 to 7, and those with one of 45 s from 32 to 14. The rules of 0.4.0 were not run on that set.
+The marked tests still fail. Fuzz seeds 35920018 and 35920020 had stands of 69 and 63 s while that work was under way. The first had one before it too. In the second, a slow robot lost a meeting in a passage and circled in a small loop.
