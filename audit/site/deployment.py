@@ -17,7 +17,7 @@ import tempfile
 import threading
 import time
 import tomllib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from datetime import datetime
@@ -104,14 +104,20 @@ class Site:
         mirrors: int = 0,
         zones: Sequence[list[str]] = (),
         vehicles: dict[str, str] | None = None,
+        belts: dict[str, str] | None = None,
+        positions: dict[str, int] | None = None,
+        places: dict[str, list[int]] | None = None,
+        steers_round: bool = True,
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
 
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
         `vehicles` has the `[vehicle]` tables of robots that carry real parcels. The hall notes their lifts.
+        `belts` has stations' `[belt]` tables, and `positions` the number of each robot's load positions.
         """
         self.release, self.has_parcels = release, bool(vehicles)
+        self.positions = positions or {}
         self.restores_are_copies = False  # or else they are snapshots, which no station can notice
         self.record, self.now, self.work = record, record.now, Path(work)
         self.folder = self.work / "operator"
@@ -119,7 +125,7 @@ class Site:
         self.processes: dict[str, subprocess.Popen[str]] = {}
         self.retired: set[str] = set()
         self.starting: set[str] = set()  # they have yet to log that they have started
-        self.carrying: dict[str, str | None] = {}
+        self.carrying: defaultdict[str, list[str]] = defaultdict(list)
         self.on_lift: Callable[[str, str, str], None] | None = None
         self.log_lines: Counter[tuple[str, int, str, int]] = Counter()
         self._pumps: dict[str, threading.Thread] = {}
@@ -161,6 +167,14 @@ class Site:
         for robot, table in (vehicles or {}).items():
             path = self.folder / f"{robot}.toml"
             path.write_text(path.read_text().partition("[vehicle]")[0] + table)
+        for station, table in (belts or {}).items():
+            path = self.folder / f"{station}.toml"
+            path.write_text(path.read_text() + table)
+        for robot, count in self.positions.items():
+            self.edit(rf"\[nodes.{robot}\]\n", f"[nodes.{robot}]\nload_positions = {count}\n")
+        if places:
+            table = "".join(f"{name} = {corners}\n" for name, corners in places.items())
+            self.edit(r"\[radio\]", f"[places]\n{table}\n[radio]")
         for number, zone in enumerate(zones):
             self.command("plan", "zone", f"zone-{number}", *zone, quiet=True)
         self.edit(
@@ -169,7 +183,7 @@ class Site:
             + f"\n[robot]\neject_patience_s = {self.rules['give_up_s']}\n",
         )
         self.edit("handling_s = 3.0", "handling_s = 1.0")
-        if vehicles:
+        if vehicles and steers_round:
             self.edit(r"\[robot\]", "[equipment]\nsteers_round = true\n\n[robot]")
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
@@ -181,7 +195,10 @@ class Site:
             "site",
             nodes=self.nodes(),
             rules=self.rules,
-            belt="fifo" if vehicles else belt,
+            belt="fifo" if vehicles and not belts else belt,
+            positions=self.positions,
+            places=places,
+            steers_round=steers_round,
             has_parcels=self.has_parcels,
             capabilities={name: [f"robot-{n}" for n in numbers] for name, numbers in capabilities.items()},
             hosts=len({self.machine(node) for node in self.nodes(REPLICAS)}),
@@ -384,8 +401,8 @@ class Site:
             self.log_lines[node, self._life(node), line["level"], int(t // 60)] += 1
         if ev in ("pick", "drop"):
             # A robot that distrusts its deck's file names no parcel, and rejects whichever it has.
-            uid = line["task"] or self.carrying.get(node)
-            self.carrying[node] = uid if ev == "pick" else None
+            uid = line["task"] or next(iter(self.carrying[node]), None)
+            self._note_deck(node, ev, uid)
             if uid or self.has_parcels:
                 kind = "lift_logged" if self.has_parcels else "lift"
                 self.record.add(kind, t=t, robot=node, action=ev, uid=uid or "", at=line["at"])
@@ -402,6 +419,10 @@ class Site:
             self.record.add("traceback", t=t, node=node, text=line["traceback"][-1500:])
         elif line["level"] in ("error", "critical"):
             self.record.add("error", t=t, node=node, what=ev, uid=line.get("task"))
+
+    def _note_deck(self, robot: str, action: str, uid: str | None) -> None:
+        others = [one for one in self.carrying[robot] if one != uid and self.positions.get(robot, 1) > 1]
+        self.carrying[robot] = [*others, uid] if uid and action == "pick" else others
 
     def _life(self, node: str) -> int:
         return getattr(self.processes.get(node), "pid", 0)
@@ -426,17 +447,20 @@ class Site:
     def _deck(self, robot: str) -> Any:
         rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
         deck = msgpack.decode(rows["deck"])
-        return deck | {"label": deck["positions"][0].get("label")}  # the audit's robots have one position
+        position = (deck["lift"] or {}).get("position", 0)
+        return deck | {"label": deck["positions"][position].get("label")}  # that of the lift under way
 
     def _look_at_deck(self, robot: str, t: float) -> None:
         """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""
         self._pumps[robot].join(5)
         with suppress(sqlite3.Error, KeyError):  # it was killed before it had written one
             deck = self._deck(robot)
-            lift, aboard = deck["lift"], self.carrying.get(robot)
+            lift, aboard = deck["lift"], self.carrying[robot]
+            if self.positions.get(robot, 1) > 1:
+                aboard = [uid for uid in aboard if uid == (deck["label"] or {}).get("task")]
             if lift and (lift["action"] == "pick") != bool(aboard):
-                uid = aboard or deck["label"]["task"]
-                self.carrying[robot] = None if aboard else uid
+                uid = aboard[0] if aboard else deck["label"]["task"]
+                self._note_deck(robot, lift["action"], uid)
                 self.record.add("lift", t=t, robot=robot, action=lift["action"], uid=uid, at=lift["station"])
             if lift and lift["action"] == "pick":
                 self.record.add("pick_interrupted", t=t, robot=robot, uid=deck["label"]["task"])
@@ -560,11 +584,11 @@ class Site:
             path.write_bytes(contents)
         is_robot = node.startswith("robot")
         if is_robot:
-            self.carrying[node] = None
+            self.carrying[node] = []
             with suppress(sqlite3.Error, KeyError):
                 deck = self._deck(node)
                 if deck["label"] and (deck["lift"] or {}).get("action") != "drop":
-                    self.carrying[node] = deck["label"]["task"]
+                    self.carrying[node] = [deck["label"]["task"]]
         self.record.add("disk", node=node, kind="old" if backup else "empty", deck=is_robot)
 
     @contextmanager

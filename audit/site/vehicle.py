@@ -3,6 +3,7 @@
 It steers round other vehicles at no cost, so it shows nothing about traffic.
 """
 
+import cmath
 import json
 import random
 import time
@@ -13,6 +14,7 @@ from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 
 from audit.site.checks.evidence import LIFT_S
+from audit.site.clients import Parcel
 from audit.site.deployment import CLIENTS
 from audit.site.hall import Hall
 
@@ -21,10 +23,11 @@ Sensor = Literal["none", "load", "barcode"]  # what it can say of its deck
 
 _SPEED_M_S, _STEP_S = 3.0, 0.1
 _NO_ORDER: Message = {"orderId": "", "orderUpdateId": 0, "lastNodeId": "", "lastNodeSequenceId": 0}
+_POSITIONS = ["front", "second", "third", "back"]
 _ENDED = ("FINISHED", "FAILED")
 
 
-def vehicle_table(robot: str, sensor: Sensor) -> str:
+def vehicle_table(robot: str, sensor: Sensor, positions: int = 1) -> str:
     """What docs/vehicles.md has the installer put into that robot's file."""
     has_sensor = sensor != "none"
     return (
@@ -32,7 +35,7 @@ def vehicle_table(robot: str, sensor: Sensor) -> str:
         f'[vehicle]\nkind = "vda5050"\nbroker = "{CLIENTS}:1883"\nversion = "2.1.0"\nmanufacturer = "acme"\n'
         f'serial_number = "{robot}"\nmap_id = "hall"\nspeed_m_s = {_SPEED_M_S}\n'
         f"load_sensor = {json.dumps(has_sensor)}\n"
-    )
+    ) + f"load_positions = {json.dumps(_POSITIONS[:positions])}\n" * (positions > 1)
 
 
 class Vehicle:
@@ -40,6 +43,7 @@ class Vehicle:
         """`mishaps` is the share of its lifts that go wrong. Fewer parcels fall off on their way."""
         self._hall, self._robot, self._dice, self._mishaps = hall, robot, dice, mishaps
         self._at = complex(dice.randrange(10), -2)
+        self._theta = self._speed_m_s = self._noted_at = 0.0
         self._deck, self._sensor = hall.decks[robot], sensor
         self._order: Message = dict(_NO_ORDER)
         self._nodes: list[Message] = []
@@ -65,6 +69,10 @@ class Vehicle:
                 if is_busy or time.time() > self._reported_at + 1:
                     self._report()
 
+    def whereabouts(self) -> Message:
+        """In the map's columns and rows."""
+        return {"robot": self._robot, "x": round(self._at.real, 2), "y": round(-self._at.imag, 2)}
+
     def picks_at(self) -> str | None:
         is_picking = self._lift and self._lift["actionType"] == "pick"
         return self._hall.station_at(self._at) if is_picking else None
@@ -73,7 +81,7 @@ class Vehicle:
         """It forgets its order, and keeps its load."""
         with self._hall.lock:
             self._cancel()
-            self._hall.note_mishap(self._deck, "restart")
+            self._hall.unsettle(self._robot, "restart")
             self._publish("connection", {"connectionState": "CONNECTIONBROKEN"}, retain=True)
             self._order, self._actions, self._header_id = dict(_NO_ORDER), [], 0
             self._greet()
@@ -93,7 +101,7 @@ class Vehicle:
         self._header_id, self._reported_at = self._header_id + 1, time.time()
         if time.time() < self._gap_ends:
             return
-        position = {"x": self._at.real, "y": self._at.imag, "theta": 0.0, "mapId": "hall"}
+        position = {"x": self._at.real, "y": self._at.imag, "theta": self._theta, "mapId": "hall"}
         state = {
             "nodeStates": [
                 {key: node[key] for key in ("nodeId", "sequenceId", "released")} for node in self._nodes
@@ -103,13 +111,19 @@ class Vehicle:
                 {key: one[key] for key in ("actionId", "actionType", "actionStatus")} for one in self._actions
             ],
             "driving": bool(self._nodes and not self._lift),
+            "velocity": {"vx": self._speed_m_s * bool(self._nodes and not self._lift), "vy": 0.0},
             "operatingMode": "AUTOMATIC",
             "errors": [],
             "agvPosition": position | {"positionInitialized": True},
             "batteryState": {"batteryCharge": 90.0, "charging": False},
             "safetyState": {"eStop": "NONE", "fieldViolation": False},
         }
-        loads = [{"loadId": one.barcode} if self._sensor == "barcode" else {} for one in self._deck]
+        loads = [
+            ({"loadId": one.barcode} if self._sensor == "barcode" else {})
+            | ({"loadPosition": name} if len(self._deck) > 1 else {})
+            for name, position in zip(_POSITIONS, self._deck, strict=False)
+            for one in position
+        ]
         self._publish("state", self._order | state | ({} if self._sensor == "none" else {"loads": loads}))
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
@@ -127,7 +141,12 @@ class Vehicle:
         is_update = order["orderId"] == self._order["orderId"]
         if order["orderUpdateId"] <= self._order["orderUpdateId"] if is_update else self._nodes or self._lift:
             return
-        nodes = order["nodes"][is_update:]
+        nodes, speeds = order["nodes"][is_update:], [edge.get("maxSpeed") for edge in order["edges"]]
+        for node, speed in zip(order["nodes"][1:], speeds, strict=True):
+            node["speed"] = speed
+        if speeds:
+            is_released = all(node["released"] for node in nodes)
+            self._hall.record.add("order_taken", robot=self._robot, speeds=speeds, is_released=is_released)
         for action in (actions := [action for node in nodes for action in node["actions"]]):
             action["actionStatus"] = "WAITING"
         self._nodes, self._actions = self._nodes + nodes, self._actions * is_update + actions
@@ -136,8 +155,8 @@ class Vehicle:
     def _cancel(self) -> None:
         """A lift that is cut short may have moved its parcel already."""
         if self._lift:
-            is_pick = self._lift["actionType"] == "pick"
-            self._hall.note_mishap(self._hall.stand_at(self._at) if is_pick else self._deck, "cut short")
+            is_pick, position = self._lift["actionType"] == "pick", self._position(self._lift)
+            self._hall.note_mishap(self._hall.stand_at(self._at) if is_pick else position, "cut short")
             if self._dice.random() < 0.5:
                 self._move_parcel(self._lift)
         self._nodes, self._lift = [], None
@@ -150,32 +169,63 @@ class Vehicle:
         way = complex(node["nodePosition"]["x"], node["nodePosition"]["y"]) - self._at
         if way and self._hall.is_barred(self._at, self._at + way):
             return
-        self._at += way * min(1, _SPEED_M_S * _STEP_S / abs(way)) if way else 0
-        if abs(way) > _SPEED_M_S * _STEP_S:
+        self._speed_m_s = min(_SPEED_M_S, node.get("speed") or _SPEED_M_S)
+        self._at += way * min(1, self._speed_m_s * _STEP_S / abs(way)) if way else 0
+        if abs(way) > 0.01:
+            self._theta = cmath.phase(way)
+            if time.time() > self._noted_at + 0.3:
+                self._noted_at = time.time()
+                self._hall.record.add("drove", **self.whereabouts())
+        if abs(way) > self._speed_m_s * _STEP_S:
             if self._dice.random() < self._mishaps / 60:
-                self._hall.spill(self._deck, "fell off on its way")
+                self._shake()
             return
+        self._theta = node["nodePosition"].get("theta", self._theta)
         self._nodes.pop(0)
         self._order |= {"lastNodeId": node["nodeId"], "lastNodeSequenceId": node["sequenceId"]}
         for action in node["actions"]:
             action["actionStatus"] = "RUNNING"
             self._lift, self._lift_ends = action, time.time() + LIFT_S
+            self._hall.record.add("lift_began", action=action["actionType"], **self.whereabouts())
+
+    def _shake(self) -> None:
+        """A parcel falls off, or slides onto a free position."""
+        if not (loaded := [position for position in self._deck if position]):
+            return
+        position, free = self._dice.choice(loaded), [one for one in self._deck if not one]
+        self._hall.unsettle(self._robot, "shaken")
+        if free and self._dice.random() < 0.5:
+            free[0].append(position.pop())
+        else:
+            self._hall.spill(position, "fell off on its way")
+
+    def _position(self, lift: Message) -> list[Parcel]:
+        named = [one["value"] for one in lift["actionParameters"] if one["key"] == "lhd"]
+        return self._deck[_POSITIONS.index(named[0]) if named else 0]
 
     def _end_lift(self, lift: Message) -> None:
         self._lift, lift["actionStatus"] = None, "FINISHED"
         goes_wrong, is_bad = self._dice.random() < self._mishaps, self._dice.random() < 0.5
-        if goes_wrong and lift["actionType"] == "pick":
+        is_pick, told = lift["actionType"] == "pick", self._position(lift)
+        others = [one for one in self._deck if one is not told and bool(one) != is_pick]
+        if goes_wrong and others and self._dice.random() < 0.4:
+            self._hall.unsettle(self._robot, "wrong position")
+            self._move_parcel(lift, others[0])
+            self._hall.unsettle(self._robot, "wrong position")
+            return
+        if goes_wrong and is_pick:
             lift["actionStatus"] = "FAILED"
             (self._hall.spill if is_bad else self._hall.note_mishap)(self._hall.stand_at(self._at), "fumbled")
             return
         if goes_wrong:  # the next states are lost, and meanwhile somebody may push it off the chute
-            self._hall.note_mishap(self._deck, "gap")
+            self._hall.note_mishap(told, "gap")
             self._gap_ends, self._at = time.time() + 2, self._at + 1j * is_bad
         self._move_parcel(lift)
 
-    def _move_parcel(self, lift: Message) -> None:
+    def _move_parcel(self, lift: Message, wrong_position: list[Parcel] | None = None) -> None:
+        position = self._position(lift) if wrong_position is None else wrong_position
         if lift["actionType"] == "pick":
-            self._hall.pick(self._robot, self._at)
+            self._hall.pick(self._robot, self._at, position)
         else:
             is_reject = {"key": "stationName", "value": "reject"} in lift["actionParameters"]
-            self._hall.drop(self._robot, self._at, is_reject)
+            self._hall.drop(self._robot, self._at, position, is_reject, astray=wrong_position is not None)

@@ -107,7 +107,7 @@ def _asks_for_what_stands(task: Task, late: Event, others: list[Event]) -> bool:
 
 def check_late_copies(judge: Judge) -> None:
     for late in judge.http:
-        if "given_up" not in late or not late["status"] or late["op"] in ("drain", "chute_drain"):
+        if "given_up" not in late or not late["status"] or late["op"] in ("drain", "chute_drain", "pause"):
             continue
         task, answer = judge.tasks[late["task"]], late["answer"]
         since = [

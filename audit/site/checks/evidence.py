@@ -15,12 +15,12 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSRPDTAGN", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14, 9), strict=True)
+    for letter, count in zip("BCOSRPDTAGNMF", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14, 9, 6, 7), strict=True)
     for n in range(1, count + 1)
 ]
 # A starved machine can break these.
 TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4", "T4", "T9", "T10", "T12"}
-TIMED |= {"A5", "N6", "N7"}
+TIMED |= {"A5", "N6", "N7", "M6"}
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
@@ -179,6 +179,7 @@ class Judge:
         self.rules, self.http = self.of["site"][0]["rules"], self.of["http"]
         self.is_fifo = self.of["site"][0].get("belt") == "fifo"
         self.has_parcels = self.of["site"][0].get("has_parcels")
+        self.positions: dict[str, int] = self.of["site"][0].get("positions", {})
         self.misplaced = {name for one in self.of["misplaced"] for name in one["tasks"]}
         self.end = self.of["last_look"][0]["t"] if self.of["last_look"] else events[-1]["t"]
         self.retired = {

@@ -38,7 +38,10 @@ def check_route(judge: Judge, task: Task) -> None:
         or (one.fresh and route_of(one.task) not in routes_of(task, one.event["t0"], one.event["t"]))
     ]
     drops = [lift["at"] for lift in task.chutes]
-    is_its_own = not drops or any(drops[0] in route.chutes for route in routes_of(task, inf, inf))
+    is_astray = any(lift.get("astray") for lift in task.chutes) and task.reason == "unconfirmed"  # see M5
+    is_its_own = (
+        not drops or is_astray or any(drops[0] in route.chutes for route in routes_of(task, inf, inf))
+    )
     wrong += [] if is_its_own else task.sightings[-1:]
     shown = wrong and (wrong[0].task["eject"], route_of(wrong[0].task))
     text = f"shown as {shown} and dropped at {drops}, after {summary(task.made('submit')[:1] + writes)}"

@@ -357,7 +357,10 @@ def check_reasons(judge: Judge, task: Task) -> None:
             )
             or gone
             or judge.was_removed(task.picks[0]["robot"])
-            or any(one.get("fell") and one["task"] == task.name for one in judge.of["mishap"]),
+            or any(
+                (one.get("fell") or one.get("shared")) and one["task"] == task.name
+                for one in judge.of["mishap"]
+            ),
             t,
             "carrier_lost, though its carrier and its eject station ran throughout",
             task.name,
@@ -382,20 +385,24 @@ def check_permits(judge: Judge) -> None:
 
 
 def check_decks(judge: Judge) -> None:
-    """A robot that picks a parcel up has put the last one down, or else never had it."""
-    aboard: dict[str, Event] = {}
+    """A robot picks a parcel up only with a position free, and puts down only what it has picked up."""
+    aboard: dict[str, list[str]] = {}
     for event in judge.events:
         if loses_deck(event):
             aboard.pop(event["node"], None)  # the deck's file stands for the parcel
         elif event.get("fell"):
-            aboard = {robot: one for robot, one in aboard.items() if name_of(one["uid"]) != event["task"]}
+            aboard = {
+                robot: [uid for uid in uids if name_of(uid) != event["task"]]
+                for robot, uids in aboard.items()
+            }
         elif event["ev"] == "lift":
-            last = aboard.pop(event["robot"], None)
-            if event["action"] == "pick":
-                aboard[event["robot"]] = event
-            if last:
-                text = f"{last['robot']} was said to carry it, but its next lift was of {event['uid']}"
-                judge.case("C12", event["uid"] == last["uid"], event["t"], text, name_of(last["uid"]))
+            robot, uid, is_pick = event["robot"], event["uid"], event["action"] == "pick"
+            uids = aboard.setdefault(robot, [])
+            if uids and (uid in uids or not is_pick or len(uids) >= judge.positions.get(robot, 1)):
+                last = uids.pop(uids.index(uid) if uid in uids else 0)
+                text = f"{robot} was said to carry it, but its next lift was of {uid}"
+                judge.case("C12", uid == last, event["t"], text, name_of(last))
+            uids += [uid] * is_pick
 
 
 def check_tokens(judge: Judge) -> None:

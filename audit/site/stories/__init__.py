@@ -5,6 +5,7 @@ A story only acts. What it shows is for the checks to say, from the record.
 
 from audit.site.stories import (
     archives,
+    bundles,
     bystanders,
     captures,
     chutes,
@@ -47,6 +48,7 @@ __all__ = [
     "STORIES",
     "Stage",
     "archives",
+    "bundles",
     "bystanders",
     "captures",
     "chutes",

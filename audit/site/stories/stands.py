@@ -20,7 +20,7 @@ _STAND_IN = "robot-4"  # its installer has forgotten to give it a vehicle
 _CHUTE_FULL_S = 15
 
 
-class _HallNemesis(Nemesis):
+class HallNemesis(Nemesis):
     def __init__(self, stage: Stage, broker: subprocess.Popen[bytes], vehicles: list[Vehicle]) -> None:
         super().__init__(stage)
         self._broker, self._vehicles = broker, vehicles
@@ -69,12 +69,18 @@ class _HallNemesis(Nemesis):
             self._bounce(self.dice.sample(nodes, self.dice.randint(1, 2)))
 
 
-def _open(
-    stage: Stage, sensor: Sensor = "load", mishaps: float = 0.0, **rules: Any
+def open_hall(
+    stage: Stage, sensor: Sensor = "load", mishaps: float = 0.0, stand_ins: int = 1, **rules: Any
 ) -> tuple[subprocess.Popen[bytes], Hall, list[Vehicle]]:
-    tables = {robot: vehicle_table(robot, sensor) for robot in _ROBOTS}
+    tables = {
+        robot: vehicle_table(robot, sensor, rules.get("positions", {}).get(robot, 1)) for robot in _ROBOTS
+    }
     site, warehouse, _ = stage.open(
-        max(stage.size, 3), robots=len(_ROBOTS) + 1, vehicles=tables, chute_full_s=_CHUTE_FULL_S, **rules
+        max(stage.size, 3),
+        robots=len(_ROBOTS) + stand_ins,
+        vehicles=tables,
+        chute_full_s=_CHUTE_FULL_S,
+        **rules,
     )
     site.restores_are_copies = True
     (settings := site.work / "broker.conf").write_text(
@@ -91,14 +97,14 @@ def _open(
 def _run(stage: Stage, has_faults: bool, sensor: Sensor = "load", mishaps: float = 0.0) -> None:
     """Staff misplace parcels only if the vehicles report barcodes, since nothing else could notice that."""
     slips = 0.15 if sensor == "barcode" else 0.0
-    broker, hall, vehicles = _open(stage, sensor, mishaps)
+    broker, hall, vehicles = open_hall(stage, sensor, mishaps)
     site, warehouse = stage.site, stage.warehouse
     for station in inducts(0, 1, 2):
         warehouse.spawn(StandWorker(warehouse, hall, station, slips).work)
     warehouse.start_load(writers=0, readers=1, extras=False)
     time.sleep(20)
     site.command("status", promise="G4", expect=[1], undone=f"{_STAND_IN} is a stand-in")
-    _HallNemesis(stage, broker, vehicles).run() if has_faults else time.sleep(stage.seconds)
+    HallNemesis(stage, broker, vehicles).run() if has_faults else time.sleep(stage.seconds)
 
 
 @story("G1")
@@ -135,7 +141,7 @@ def misplaced_parcels_under_faults(stage: Stage) -> None:
 @story("G5")
 def parcels_jump_the_line(stage: Stage) -> None:
     """A parcel is saved and put first during a robot's first pick. Its station may then be killed."""
-    _, hall, vehicles = _open(stage, "barcode")
+    _, hall, vehicles = open_hall(stage, "barcode")
     site, warehouse = stage.site, stage.warehouse
     workers = {station: StandWorker(warehouse, hall, station) for station in inducts(0, 1, 2)}
     for worker in workers.values():
@@ -158,7 +164,7 @@ def parcels_jump_the_line(stage: Stage) -> None:
 @story("G1")
 def blocked_berth(stage: Stage) -> None:
     """Something stands on the berth of a full stand."""
-    _, hall, _ = _open(stage, "load", 0.0, **REAL_TIMERS)
+    _, hall, _ = open_hall(stage, "load", 0.0, 1, **REAL_TIMERS)
     warehouse = stage.warehouse
     for station in inducts(1, 2):
         warehouse.spawn(StandWorker(warehouse, hall, station, gap_s=8).work)
