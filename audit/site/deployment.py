@@ -104,7 +104,7 @@ class Site:
         mirrors: int = 0,
         zones: Sequence[list[str]] = (),
         vehicles: dict[str, str] | None = None,
-        belts: dict[str, str] | None = None,
+        controllers: dict[str, str] | None = None,
         positions: dict[str, int] | None = None,
         places: dict[str, list[int]] | None = None,
         steers_round: bool = True,
@@ -114,7 +114,7 @@ class Site:
 
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
         `vehicles` has the `[vehicle]` tables of robots that carry real parcels. The hall notes their lifts.
-        `belts` has stations' `[belt]` tables, and `positions` the number of each robot's load positions.
+        `controllers` has stations' `[belt]` and `[chute]` tables, and `positions` counts load positions.
         """
         self.release, self.has_parcels = release, bool(vehicles)
         self.positions = positions or {}
@@ -167,7 +167,7 @@ class Site:
         for robot, table in (vehicles or {}).items():
             path = self.folder / f"{robot}.toml"
             path.write_text(path.read_text().partition("[vehicle]")[0] + table)
-        for station, table in (belts or {}).items():
+        for station, table in (controllers or {}).items():
             path = self.folder / f"{station}.toml"
             path.write_text(path.read_text() + table)
         for robot, count in self.positions.items():
@@ -195,7 +195,7 @@ class Site:
             "site",
             nodes=self.nodes(),
             rules=self.rules,
-            belt="fifo" if vehicles and not belts else belt,
+            belt="fifo" if vehicles and not controllers else belt,
             positions=self.positions,
             places=places,
             steers_round=steers_round,

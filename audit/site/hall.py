@@ -7,6 +7,7 @@ The hall knows nothing of what a robot meant to lift. On its sites, it alone wri
 
 import threading
 import tomllib
+from collections import Counter
 
 from audit.site.clients import Parcel
 from audit.site.deployment import Site
@@ -24,6 +25,7 @@ class Hall:
             name: [[] for _ in range(site.positions.get(name, 1))] for name in site.nodes("robot")
         }
         self.presented: dict[str, Parcel | None] = {}  # by each belt that has a controller
+        self.dropped: Counter[str] = Counter()  # down each chute
         self.picked: set[Parcel] = set()
         self.blocked: set[str] = set()  # stations on whose berth something stands
 
@@ -60,6 +62,7 @@ class Hall:
         if (station := self.station_at(at)) == "floor":
             self.spill(position, "dropped beside the chute")
         with self.lock:
+            self.dropped[station] += 0 if is_reject else len(position)
             while position:
                 self._note_lift(
                     robot, "drop", position.pop(), "reject" if is_reject else station, astray=astray

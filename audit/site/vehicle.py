@@ -77,6 +77,13 @@ class Vehicle:
         is_picking = self._lift and self._lift["actionType"] == "pick"
         return self._hall.station_at(self._at) if is_picking else None
 
+    def lifts_beside_others_at(self) -> str | None:
+        """The station at which it lifts a parcel while another is aboard."""
+        with self._hall.lock:
+            lifted = self._lift and self._position(self._lift)
+            has_others = self._lift and any(one for one in self._deck if one is not lifted)
+            return self._hall.station_at(self._at) if has_others else None
+
     def restart(self) -> None:
         """It forgets its order, and keeps its load."""
         with self._hall.lock:

@@ -39,6 +39,15 @@ def check_newest(judge: Judge) -> None:
                 )
 
 
+def _was_cut_off_in(judge: Judge, pick: Event, t: float) -> bool:
+    """The dock link between that robot and its station was cut before the lift ended, and still is."""
+    healed_at = max((one["t"] for one in judge.of["heal"] if one["t"] < t - SLACK_S), default=0)
+    return any(
+        [pick["robot"], pick["at"]] in cut["pairs"] and healed_at < cut["t"] < pick["t"] + SLACK_S
+        for cut in judge.of["cut"]
+    )
+
+
 def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
     """Until its station can know that the lift has ended, a parcel may still be on the belt.
 
@@ -48,6 +57,8 @@ def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
     if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
         return True
     for pick in task.picks:
+        if _was_cut_off_in(judge, pick, t):
+            continue
         losses = [one["t"] for one in judge.of["disk"] if one.get("deck") and one["node"] == pick["robot"]]
         until = min([t, *(lost for lost in losses if lost > pick["t"])])
         anew = [one["t"] for one in judge.of["pick_interrupted"] if one["uid"] == pick["uid"]]

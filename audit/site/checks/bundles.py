@@ -24,7 +24,7 @@ def _loads(judge: Judge) -> list[_Load]:
     current: dict[str, _Load] = {}
     aboard: defaultdict[str, set[str]] = defaultdict(set)
     for event in judge.events:
-        if loses_deck(event):
+        if loses_deck(event) and not judge.has_parcels:
             aboard[event["node"]].clear()
         elif event.get("fell"):
             for names in aboard.values():

@@ -388,7 +388,7 @@ def check_decks(judge: Judge) -> None:
     """A robot picks a parcel up only with a position free, and puts down only what it has picked up."""
     aboard: dict[str, list[str]] = {}
     for event in judge.events:
-        if loses_deck(event):
+        if loses_deck(event) and not judge.has_parcels:
             aboard.pop(event["node"], None)  # the deck's file stands for the parcel
         elif event.get("fell"):
             aboard = {

@@ -6,8 +6,9 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from audit.site.belt_controller import BeltController, belt_table
 from audit.site.clients import Request, Writer, drain, send
+from audit.site.controllers import BeltController, ChuteController, Controller, controller_table
+from audit.site.deployment import Backup
 from audit.site.hall import Hall
 from audit.site.stand_worker import StandWorker
 from audit.site.stories.random_faults import Nemesis
@@ -17,6 +18,8 @@ from audit.site.vehicle import Sensor, Vehicle
 
 _MIXED = {"robot-0": 4, "robot-1": 3, "robot-2": 2, "robot-3": 1}
 _PLACES = {"workshop": [9, 0, 11, 1], "aisle": [7, 3, 11, 4]}  # eject-2 is in the aisle
+_FAULTS_IN_TOURS = ["robot", "station", "both", "vehicle", "stop", "cut", "fleet"]
+_FAULTS_IN_TOURS += ["no file", "old file", "station's file"]
 
 
 class _Operator:
@@ -90,7 +93,7 @@ class _Orders(Nemesis):
 
 
 class _BeltNemesis(HallNemesis):
-    controllers: list[BeltController]
+    controllers: list[Controller]
 
     def faults(self) -> list[Callable[[], None]]:
         return [*super().faults(), self.kill_in_a_lift, self.restart_controller, self.robot_away]
@@ -105,11 +108,17 @@ class _BeltsAndOrders(_Orders, _BeltNemesis):
 
 
 def _open(
-    stage: Stage, sensor: Sensor = "load", mishaps: float = 0.0, pause_s: float = 7.0, **settings: Any
-) -> tuple[subprocess.Popen[bytes], Hall, list[Vehicle], list[BeltController]]:
-    """A mixed fleet of VDA 5050 vehicles at Modbus belts, under the load of the random faults."""
+    stage: Stage,
+    sensor: Sensor = "load",
+    mishaps: float = 0.0,
+    pause_s: float = 7.0,
+    counters: int = 1,
+    **settings: Any,
+) -> tuple[subprocess.Popen[bytes], Hall, list[Vehicle], list[Controller]]:
+    """A mixed fleet of VDA 5050 vehicles at Modbus belts, under load. `counters` chutes have a sensor."""
     stations = inducts(*range(max(stage.size, 3)))
-    belts = {station: belt_table(station) for station in stations}
+    chutes = [f"eject-{number}" for number in range(counters)]
+    tables = {station: controller_table(station) for station in stations + chutes}
     broker, hall, vehicles = open_hall(
         stage,
         sensor,
@@ -117,11 +126,12 @@ def _open(
         stand_ins=0,
         positions=_MIXED,
         places=_PLACES,
-        belts=belts,
+        controllers=tables,
         queue=6,
         **settings,
     )
-    controllers = [BeltController(hall, station) for station in stations]
+    controllers: list[Controller] = [BeltController(hall, station) for station in stations]
+    controllers += [ChuteController(hall, chute) for chute in chutes]
     for controller in controllers:
         stage.warehouse.spawn(controller.run)
     stage.warehouse.start_load(writers=5, pause_s=pause_s, readers=1, extras=False)
@@ -161,7 +171,7 @@ def piloted_bundles_under_faults(stage: Stage) -> None:
 @story("M1", "M5")
 def bundles_with_mishaps(stage: Stage) -> None:
     """Parcels fall off and slide, and lifts use the wrong position. Staff restart stopped robots."""
-    _open(stage, mishaps=0.15)
+    _open(stage, mishaps=0.15, counters=2)
     site, warehouse = stage.site, stage.warehouse
 
     def restart_the_stopped() -> None:
@@ -173,6 +183,48 @@ def bundles_with_mishaps(stage: Stage) -> None:
 
     warehouse.spawn(restart_the_stopped)
     time.sleep(stage.seconds)
+
+
+@story("M1")
+def faults_in_tours(stage: Stage) -> None:
+    """Each fault strikes in a pick or a drop of a vehicle that has another parcel aboard."""
+    _, _, vehicles, _ = _open(stage, counters=2)
+    site, dice, end = stage.site, stage.dice, stage.site.now() + stage.seconds
+    decks = {robot: site.backup_record(robot) for robot in _MIXED}
+    faults: list[str] = []
+    while site.now() < end:
+        time.sleep(0.02)
+        robot, vehicle = dice.choice(list(zip(_MIXED, vehicles, strict=True)))
+        if (station := vehicle.lifts_beside_others_at()) not in site.processes:
+            continue
+        faults = faults or dice.sample(_FAULTS_IN_TOURS, len(_FAULTS_IN_TOURS))
+        old_deck, decks[robot] = decks[robot], site.backup_record(robot)
+        time.sleep(dice.uniform(0, 1.2))
+        with stage.episode(fault := faults.pop(), [robot, station]):
+            _strike(stage, fault, robot, station, old_deck)
+            if fault == "vehicle":
+                vehicle.restart()
+        stage.settle()
+
+
+def _strike(stage: Stage, fault: str, robot: str, station: str, old_deck: Backup) -> None:
+    site = stage.site
+    if fault == "stop":
+        site.pause(robot)
+        time.sleep(stage.dice.choice([4, 18]))
+        site.resume(robot)
+    elif fault == "cut":
+        site.cut([robot], [station])
+        time.sleep(stage.dice.choice([4, 18]))
+    elif fault == "fleet":
+        _Operator(stage).pause_for(None, lambda: time.sleep(5))
+    else:
+        nodes = [station] if "station" in fault else [robot, station] if fault == "both" else [robot]
+        site.kill(*nodes)
+        if "file" in fault:
+            site.replace_record(nodes[0], old_deck if fault == "old file" else {})
+        time.sleep(stage.dice.uniform(0, 3))
+        site.start(*nodes)
 
 
 @story("M1")
@@ -219,8 +271,10 @@ def dispatches(stage: Stage) -> None:
     end = site.now() + 60
     while not any(hall.aboard(robot) for robot in robots) and site.now() < end:
         time.sleep(0.1)
-    for fault in (lambda: need(all(operator.dispatch(one, True) for one in robots), "none"), stage.power_cut):
-        fault()
+    need(all(operator.dispatch(robot, True) for robot in robots), "no dispatch was saved")
+    for loses_power in (False, True):
+        if loses_power:
+            stage.power_cut()
         time.sleep(45)
         sent = [
             one.whereabouts() | {"aboard": len(hall.aboard(name))}

@@ -1,7 +1,4 @@
-"""A belt's controller, as docs/drivers.md describes it: Modbus TCP, and any parcel can be presented.
-
-A parcel comes onto the belt when it is first admitted. From then on only the hall says where it is.
-"""
+"""The controllers of belts and chutes, as docs/drivers.md describes them, over Modbus TCP."""
 
 import re
 import socket
@@ -14,32 +11,33 @@ from audit.site.clients import Parcel
 from audit.site.deployment import CLIENTS
 from audit.site.hall import Hall
 
-_FIRST_PORT, _REGISTERS, _MAP = 5020, 200, 21202
+_REGISTERS, _BELT_MAP, _CHUTE_MAP = 200, 21202, 21301
 _READ = 3  # any other request of a station is a write of several registers
 _ADMIT, _PRESENT, _WITHDRAW, _DIVERT = 1, 2, 3, 4
 _UNKNOWN, _SEEN, _PICKED, _DIVERTED = 0, 2, 3, 4
 
 
 def _number(station: str) -> int:
-    return int(station.removeprefix("induct-"))
+    return int(station.partition("-")[2])
 
 
-def belt_table(station: str) -> str:
-    return f'\n[belt]\nkind = "modbus"\ncontroller = "{CLIENTS}:{_FIRST_PORT + _number(station)}"\n'
+def _port(station: str) -> int:
+    return (5000 if station.startswith("induct") else 5100) + _number(station)
 
 
-class BeltController:
-    def __init__(self, hall: Hall, station: str) -> None:
-        self._hall, self._station, self._belt = hall, station, hall.stands[station]
-        self._registers = [_MAP, _number(station), 1, 0, 1] + [0] * (_REGISTERS - 5)
-        self._parcels: dict[str, Parcel] = {}
-        self._diverted: set[str] = set()
-        self._last_named = self._last_presented = ""
+def controller_table(station: str) -> str:
+    table = "belt" if station.startswith("induct") else "chute"
+    return f'\n[{table}]\nkind = "modbus"\ncontroller = "{CLIENTS}:{_port(station)}"\n'
+
+
+class Controller:
+    def __init__(self, hall: Hall, station: str, register_map: int) -> None:
+        self._hall, self._station = hall, station
+        self._registers = [register_map, _number(station), 1, 0, 1] + [0] * (_REGISTERS - 5)
         self._off_until = 0.0
-        hall.presented[station] = None
 
     def run(self) -> None:
-        with socket.create_server((CLIENTS, _FIRST_PORT + _number(self._station))) as server:
+        with socket.create_server((CLIENTS, _port(self._station))) as server:
             while True:
                 threading.Thread(target=self._serve, args=server.accept()[:1], daemon=True).start()
 
@@ -60,16 +58,45 @@ class BeltController:
 
     def _answer(self, request: bytes) -> bytes:
         function, first, count = struct.unpack_from(">BHH", request)
-        registers = self._registers
         if function != _READ:
-            registers[first : first + count] = struct.unpack_from(f">{count}H", request, 6)
-            if registers[182] == registers[2] and registers[183] == (registers[5] + 1) % 65536:
-                self._obey(registers[100], struct.pack(">48H", *registers[101:149]).rstrip(b"\0").decode())
-                registers[5] = registers[183]
-            return request[:5]
-        registers[3] = int(time.time() * 10) % 65536
+            self._registers[first : first + count] = struct.unpack_from(f">{count}H", request, 6)
+        self._registers[3] = int(time.time() * 10) % 65536
+        self._scan()
+        values = struct.pack(f">BB{count}H", function, 2 * count, *self._registers[first : first + count])
+        return values if function == _READ else request[:5]
+
+    def _scan(self) -> None:
+        """Brings the registers up to date."""
+        raise NotImplementedError
+
+
+class ChuteController(Controller):
+    """Its sensor counts the parcels that go down."""
+
+    def __init__(self, hall: Hall, station: str) -> None:
+        super().__init__(hall, station, _CHUTE_MAP)
+
+    def _scan(self) -> None:
+        self._registers[5] = self._hall.dropped[self._station]
+
+
+class BeltController(Controller):
+    """It can present any parcel. A parcel comes onto the belt when it is first admitted."""
+
+    def __init__(self, hall: Hall, station: str) -> None:
+        super().__init__(hall, station, _BELT_MAP)
+        self._belt = hall.stands[station]
+        self._parcels: dict[str, Parcel] = {}
+        self._diverted: set[str] = set()
+        self._last_named = self._last_presented = ""
+        hall.presented[station] = None
+
+    def _scan(self) -> None:
+        registers = self._registers
+        if registers[182] == registers[2] and registers[183] == (registers[5] + 1) % 65536:
+            self._obey(registers[100], struct.pack(">48H", *registers[101:149]).rstrip(b"\0").decode())
+            registers[5] = registers[183]
         registers[6], registers[57] = self._where(self._last_named), self._where(self._last_presented)
-        return struct.pack(f">BB{count}H", function, 2 * count, *registers[first : first + count])
 
     def _obey(self, command: int, task: str) -> None:
         self._last_named, presented = task, self._hall.presented
