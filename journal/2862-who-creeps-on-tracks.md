@@ -31,6 +31,8 @@ So 450 an hour is more than ideal vehicles deliver, and sixteen with scanners ca
 Any ranking is safe if all robots agree on it, so no proof changed. The main lane and one diagonal no longer creep, and the other diagonal takes 4.4 s.
 On 26 of the fuzzer's layouts, navigators and pilots with a good radio delivered 193 parcels in place of 170. The three changes were measured only together.
 
+With these changes, the pilot's fix of the obtuse merge and the one for `theta` below, the sixteen virtual vehicles delivered 56 of 80 on real nodes, with no deadlock and no scanner stop. The other 24 were still on their way or on their belts.
+
 ## What was not built
 
 - **A slower lane near an obtuse junction.** At 0.6 m/s it would let the creeper go at 0.27 m/s in place of 0.18, by calculation, and would cost every vehicle on the lane 1.4 s.

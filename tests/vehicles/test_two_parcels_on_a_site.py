@@ -9,7 +9,6 @@ import pytest
 from paho.mqtt.client import CallbackAPIVersion, Client
 
 from skerry.floors.floor import map_text
-from skerry.induct.config import LONGEST_DWELL_S
 from tests.drivers.hall import Controller
 from tests.runtime.bench import bench, eventually, own_address
 from tests.runtime.test_agv import start_broker
@@ -84,7 +83,7 @@ def test_two_parcels_reach_their_chutes_although_the_robot_dies_at_each_step(tmp
         with site.editing("site") as config:
             config["nodes"]["robot-0"]["load_positions"] = 2
             # A station sends a robot off half full if a loading outlasts these, as a slow restart could.
-            config["handling_s"], config["induct"]["dwell_s"] = 30.0, LONGEST_DWELL_S
+            config["handling_s"], config["induct"]["dwell_s"] = 20.0, 30.0
         start_broker(site, port := own_address()[1])
         use_a_vehicle(site, port, load_positions=list(NAMES), load_sensor=True)
         (plc := Controller(site, STATIONS, ["agv"])).start()
