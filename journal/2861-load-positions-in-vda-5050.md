@@ -30,3 +30,4 @@ These were read in the texts of 2.0.0, 2.1.0, 3.0.0 and the main branch after 3.
 
 `tests/vehicles/test_load_positions.py` runs the driver under the real transfer protocol, with a chute that only counts. `test_two_parcels_on_a_site.py` has real nodes, and kills the robot in each lift and each drive.
 Its first version kept `handling_s = 1`. The station then sent the robot off with one parcel, since the restart had made the first loading outlast its time. That is safe, but depended on the machine's speed.
+It then showed that a robot ended its dwell at the first moment without room. A driver that waits for its sensor reports no room, so a vehicle with a late sensor would never have carried two parcels, and one whose second pick was cancelled left without it. The room at the end of the pick now decides, and a robot that starts half loaded in the berth dwells too.
