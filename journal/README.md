@@ -90,6 +90,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
 - [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
+- [2821](2821-a-robots-tour.md) A robot's tour, and the supply of robots that take several parcels.
 - [2840](2840-filling-robots.md) Filling robots that carry several parcels, and waiting for their tours.
 
 **The floor**

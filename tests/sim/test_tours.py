@@ -151,6 +151,7 @@ def test_a_robot_takes_only_the_parcels_that_its_battery_is_sure_to_last_for():
 
 @pytest.mark.parametrize("kind", ["full", "crash"])
 @pytest.mark.parametrize(("may_charge", "aboard"), [(True, 2), (False, 2), (False, 1)])
+@pytest.mark.full
 def test_a_robot_whose_parcels_are_all_blocked_does_not_run_flat(kind, may_charge, aboard):
     """On some floors only an empty vehicle can reach a charger."""
     rows = ["C" + "." * 19 + "S" + "." * 9 + "E" + "." * 39 + "S"]
