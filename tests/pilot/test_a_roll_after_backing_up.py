@@ -2,7 +2,6 @@
 
 from random import Random
 
-from skerry_testbed.checker.evidence.contacts import find_contacts
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from tests.pilot.test_pilot import TOML, run
 from tests.pilot.wandering import Wanderers, drawn
@@ -16,7 +15,7 @@ def test_a_vehicle_that_rolls_off_a_bend_never_touches_the_one_behind_it():
         assert wanderers.run(40) == [], walks
 
 
-def test_neither_does_one_that_stands_a_little_short_of_a_middle_and_aside():
+def test_a_vehicle_just_short_of_a_middle_and_aside_checks_its_circle_before_it_swings_towards_it():
     toml = f"fleet.robots = 2\n{TOML.replace('turn_s = 0.5', 'turn_s = 0')}position_error_m = 0"
     setup = fleet_setup_of(open_rows(20, 20), toml)
     setup.start_cells = cells = [210, 230]
@@ -24,9 +23,9 @@ def test_neither_does_one_that_stands_a_little_short_of_a_middle_and_aside():
     middle = fleet.bodies.middles.point(cells[0])
     for vehicle, cell, short_m in zip(fleet.bodies.vehicles, cells, (0.05, 0.785), strict=True):
         vehicle.place(middle.x_m + 0.02, middle.y_m - short_m, cell)
-        vehicle.writer.stands(0.0)
     fleet.robots[0].progress = fleet.bodies.vehicles[0].progress()
     fleet.robots[1].stays_until_s = 60
     fleet.follow(0, (190,), 0.0)
-    run(fleet, 5)
-    assert not find_contacts([fleet.bodies.poses.take(fleet.now)])
+    heading = fleet.bodies.vehicles[0].heading
+    run(fleet, 2)
+    assert fleet.bodies.vehicles[0].heading == heading and fleet.robots[0].progress.field_violated
