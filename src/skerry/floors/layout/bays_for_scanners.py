@@ -2,7 +2,7 @@
 
 A step that is no lane costs such a vehicle 2 to 6 s, since it has to allow for one that comes head on. At a
 bay that time sets the station's pace. So the steps into the side of a line become lanes, and a berth is
-entered and left only along its own (journal/2881-where-scanners-lose-time.md).
+left only by its exit (journal/2881-where-scanners-lose-time.md).
 """
 
 import numpy as np
@@ -18,10 +18,6 @@ def with_bays_for_scanners(floor: Floor, layout: TrafficLayout) -> TrafficLayout
     for bay in layout.bays.values():
         if bay.is_off_the_road:
             berths[list(bay.berths)] = lines[list(bay.line)] = True
-    into_a_berth, into_a_line = (
-        np.stack([ground.ahead(cells, move) for move in ground.moves]) for cells in (berths, lines)
-    )
+    into_a_line = np.stack([ground.ahead(lines, move) for move in ground.moves])
     side_entries = layout.lawful & into_a_line & ~(berths | lines) & ~ground.backwards(lanes)
-    return replace(
-        layout, lanes=lanes | side_entries, lawful=layout.lawful & (lanes | ~(berths | into_a_berth))
-    )
+    return replace(layout, lanes=lanes | side_entries, lawful=layout.lawful & (lanes | ~berths))

@@ -195,6 +195,8 @@ class Base:
         return (
             turn_rad > SLIGHT_BEND_RAD
             or self._swings_too_far(turn_rad, self._run_up_m)
+            # Where another track is near, a vehicle may back up to this one's side as it comes.
+            or (self._swings_too_far(turn_rad, 0.0) and self.limits.step(*self.next_step).is_crossed)
             or (turn_rad > self.limits.speeds.turn_step_rad and bool(self._passing_by))
         )
 
