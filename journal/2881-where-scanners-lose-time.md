@@ -17,6 +17,12 @@ These are deliveries an hour on the sorter, from navigators and pilots alone wit
 | side entries are lanes, robots spread over places 2 to 5 of the line, and none drives into a berth's side | 17,440 |
 | owners grant those entries | 17,740 |
 | a barred vehicle asks for its grant, it follows one that leaves to the side, and its navigator replans at once | 18,390 |
+| robots may drive into a berth's side again, unless they were held up in the last two minutes | 18,620, against 18,100 with the navigator's later changes |
+| they do so unless they met a backlog at their last belt, as with holds (kept) | 18,100 |
+
+The last row was kept although it may cost 3%. With the row before it, a lone robot that had met a blocked berth took the long ways into a line, and a test's last parcel came too late.
+
+In whole simulations, on seed 28801 and with the row of 18,390, the sorter delivered 16,233 an hour against the ghosts' 27,480, in seconds 180 to 290. Narrows delivered 3,610, of 3,925 that were submitted. **solid-overload did not gain:** it delivered 10,470 against 14,448, in seconds 240 to 360, and its loss has not been broken down. The ghosts' runs were 30 to 40 s longer, and were made with the code from before these changes.
 
 | what gained nothing | deliveries |
 | --- | --- |

@@ -8,5 +8,5 @@ It then drove on. A vehicle rolls through a bend of up to 25° without checking 
 
 **Test.** `tests/pilot/test_a_roll_after_backing_up.py`.
 
-**Fix.** Either of two vehicles may have backed up, so the rule holds for every start from rest. `Base.has_to_turn` orders a turn on the spot, which checks the circle, if the roll would swing a corner further than the rear field and the metres driven since the stand allow. For the default vehicle that is any bend of over 5°. A first version spared drives of under 10 cm, and fuzz seed 37128801 then had this contact on a drive of 5 cm to a cell's middle.
+**Fix.** Either of two vehicles may have backed up, so the rule holds for every start from rest. `Base.has_to_turn` orders a turn on the spot, which checks the circle, if the roll would swing a corner further than the rear field and the metres driven since the stand allow. For the default vehicle that is any bend of over 5°. A first version spared drives of under 10 cm, and fuzz seed 37128801 then had this contact on a drive of 5 cm to a cell's middle. Near another track the rule holds on the move too, since 1 of 90 later walks had a vehicle roll through a junction's bend into one that had backed up to its side.
 A vehicle that is held up on a middle cancels a step that would begin with such a roll. None of the 50 walks has a contact now, and neither have 50 on other floors.

@@ -205,8 +205,7 @@ class TrafficNavigator:
             return Rest(driver)
         errand: Errand
         if bay := self._road_map.bay_at.get(target):
-            may_cut_in = driver.seems_alone if self._road_map.is_blind else not self._expects_a_line
-            errand = Visit(driver, self._context, bay, may_cut_in=may_cut_in)
+            errand = Visit(driver, self._context, bay, may_cut_in=not self._expects_a_line)
         else:
             errand = Charge(driver, self._context, target)
         errand.turns = turns
