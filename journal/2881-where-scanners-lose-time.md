@@ -22,7 +22,7 @@ These are deliveries an hour on the sorter, from navigators and pilots alone wit
 
 The last row was kept although it may cost 3%. With the row before it, a lone robot that had met a blocked berth took the long ways into a line, and a test's last parcel came too late.
 
-In whole simulations, on seed 28801 and with the row of 18,390, the sorter delivered 16,233 an hour against the ghosts' 27,480, in seconds 180 to 290. Narrows delivered 3,610, of 3,925 that were submitted. **solid-overload did not gain:** it delivered 10,470 against 14,448, in seconds 240 to 360, and its loss has not been broken down. The ghosts' runs were 30 to 40 s longer, and were made with the code from before these changes.
+In whole simulations, on seed 28801 and with the row of 18,390, the sorter delivered 16,233 an hour against the ghosts' 27,480, in seconds 180 to 290. Narrows delivered 3,610, of 3,925 that were submitted. **solid-overload did not gain:** it delivered 10,470 against 14,448, in seconds 240 to 360, and its loss has not been broken down. With poor-radio.toml's radio, which has no collisions, it delivered 10,620. The ghosts' runs were 30 to 40 s longer, and were made with the code from before these changes.
 
 | what gained nothing | deliveries |
 | --- | --- |
