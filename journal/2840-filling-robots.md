@@ -30,3 +30,34 @@ A first weight of 0.01 for each second until a delivery was too small. In a test
 
 A lease allows for the longest order of the other stops, and for 60 s at each other chute, since the robot may reorder its tour without telling anybody. A sighting or a receipt of one parcel renews the others, and no token is voided while a companion's lease runs.
 The cost is that a dead carrier's parcels are overdue, and given up, a minute or more later for each companion.
+
+## Which parcel goes second
+
+The model found little gain in choosing among the waiting parcels, since a belt that keeps up offers no choice. A saturated belt offers up to 16.
+A part-loaded robot now gets the one that saves the most against a trip of its own, among those that came within 40 s of the first. An empty robot still takes the first, so no parcel waits for more than the rest of one trip's loadings.
+
+## What each rule gains
+
+These are deliveries an hour in `skerry sim --strategy central`, on one seed. Hallbrook had 8 belts, 80 robots that pass through each other, three chutes a destination, and 7,000 parcels an hour on offer. One position delivered 2,970.
+
+| | two positions | four positions |
+| --- | --- | --- |
+| each parcel's own chute, in the best order | 4,102 | 5,512 |
+| chutes and order planned together | 4,410 | 6,112 |
+| and the waiting parcel that suits the tour | 4,778 | 6,480 |
+
+## Full scenarios
+
+Each is one run of the auction on seed 901, before the changes of 0.5.0 to jams. The sort-overload runs had `per_hour = 40000`, and were not drained.
+
+| scenario | one position | two | four |
+| --- | --- | --- | --- |
+| sort-overload | 16,130 | 24,520 (1.52 times) | 30,510 (1.89 times) |
+| sorter | 17,180 | 19,880 (1.16 times) | not run |
+
+The sort-overload runs broke no promise, and gave no parcel up. The sorter jams, as the model warned: its deliveries fell from 391 a minute to 268, which is under the 287 of one position.
+About 380 robots were loaded at a time, against 290, and the late ones were spread over the middle of the floor. With `central`, whose robots send no status reports, some parcels were given up there. A limit on the robots in the aisles has not been tried.
+
+## Not tried
+
+A chute hears of each parcel for which it is chosen, but not when a tour takes that parcel elsewhere. So it overrates its load a little.
