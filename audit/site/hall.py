@@ -48,17 +48,19 @@ class Hall:
     def aboard(self, robot: str) -> list[Parcel]:
         return [parcel for position in self.decks[robot] for parcel in position]
 
-    def pick(self, robot: str, at: complex, position: list[Parcel]) -> None:
+    def pick(self, robot: str, at: complex, position: list[Parcel], astray: bool) -> None:
+        """A lift is `astray` if the vehicle makes it at another position than it was told."""
         with self.lock:
             if stand := self.stand_at(at):
                 position.append(parcel := stand.pop(0))
                 self.picked.add(parcel)
-                self._note_lift(robot, "pick", parcel, self.station_at(at), stacked=len(position) > 1)
+                self._note_lift(
+                    robot, "pick", parcel, self.station_at(at), stacked=len(position) > 1, astray=astray
+                )
             else:
                 self.record.add("mishap", kind="nothing to pick", task=None, at=self.station_at(at))
 
     def drop(self, robot: str, at: complex, position: list[Parcel], is_reject: bool, astray: bool) -> None:
-        """A drop is `astray` if the vehicle makes it from another position than it was told."""
         if (station := self.station_at(at)) == "floor":
             self.spill(position, "dropped beside the chute")
         with self.lock:

@@ -232,7 +232,7 @@ class Vehicle:
     def _move_parcel(self, lift: Message, wrong_position: list[Parcel] | None = None) -> None:
         position = self._position(lift) if wrong_position is None else wrong_position
         if lift["actionType"] == "pick":
-            self._hall.pick(self._robot, self._at, position)
+            self._hall.pick(self._robot, self._at, position, astray=wrong_position is not None)
         else:
             is_reject = {"key": "stationName", "value": "reject"} in lift["actionParameters"]
             self._hall.drop(self._robot, self._at, position, is_reject, astray=wrong_position is not None)

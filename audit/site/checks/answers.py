@@ -57,7 +57,7 @@ def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
     if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
         return True
     for pick in task.picks:
-        if _was_cut_off_in(judge, pick, t):
+        if _was_cut_off_in(judge, pick, t) or pick.get("astray"):
             continue
         losses = [one["t"] for one in judge.of["disk"] if one.get("deck") and one["node"] == pick["robot"]]
         until = min([t, *(lost for lost in losses if lost > pick["t"])])

@@ -170,16 +170,23 @@ def piloted_bundles_under_faults(stage: Stage) -> None:
 
 @story("M1", "M5")
 def bundles_with_mishaps(stage: Stage) -> None:
-    """Parcels fall off and slide, and lifts use the wrong position. Staff restart stopped robots."""
-    _open(stage, mishaps=0.15, counters=2)
+    """Parcels fall off and slide, and lifts use the wrong position. Staff restart what has stopped."""
+    vehicles = dict(zip(_MIXED, _open(stage, mishaps=0.15, counters=2)[2], strict=True))
     site, warehouse = stage.site, stage.warehouse
 
     def restart_the_stopped() -> None:
-        while not warehouse.over.wait(10):
+        stopped: list[str] = []
+        while not warehouse.over.wait(15):
             robots = send(site, "induct-0", "GET", "/v1/robots")[1].get("robots", ())
-            if stopped := [one["name"] for one in robots if one.get("fault") and one["age_s"] < 10]:
-                site.kill(*stopped)
-                site.start(*stopped)
+            before, stopped = (
+                stopped,
+                [one["name"] for one in robots if one.get("fault") and one["age_s"] < 10],
+            )
+            for robot in stopped:
+                vehicles[robot].restart()
+                if robot in before:  # the vehicle's restart alone has not helped
+                    site.kill(robot)
+                    site.start(robot)
 
     warehouse.spawn(restart_the_stopped)
     time.sleep(stage.seconds)
