@@ -231,6 +231,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [320](320-auditing-the-stations.md) Auditing evacuations, followers, batches and zones.
 - [2320](2320-auditing-true-outcomes.md) Auditing true outcomes, with parcels that have places.
 - [2710](2710-auditing-cutoffs-and-new-transfers.md) Auditing cutoffs, bystanders of a fault, and the rewritten transfers.
+- [2980](2980-auditing-bundles-and-pauses.md) Auditing several load positions, pauses and dispatches.
 - [2780](2780-a-second-reading-of-changed-tests.md) A second reading of the tests that changed, and what was put back.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.

@@ -61,7 +61,8 @@ class Hall:
                 self.record.add("mishap", kind="nothing to pick", task=None, at=self.station_at(at))
 
     def drop(self, robot: str, at: complex, position: list[Parcel], is_reject: bool, astray: bool) -> None:
-        if (station := self.station_at(at)) == "floor":
+        if (station := self.station_at(at)) == "floor" and position:
+            self.unsettle(robot, "pushed off a chute")
             self.spill(position, "dropped beside the chute")
         with self.lock:
             self.dropped[station] += 0 if is_reject else len(position)

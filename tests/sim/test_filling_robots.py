@@ -1,5 +1,7 @@
 """How stations fill robots that carry several parcels, plan their tours, and wait for them."""
 
+from functools import partial
+
 import pytest
 
 from skerry.model.node_names import Kind
@@ -9,6 +11,7 @@ from skerry_testbed.history import events
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
+from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -203,3 +206,20 @@ def test_the_checker_notices_a_drop_from_the_wrong_position_and_no_client_is_tol
     assert site.drops()[0] == ("b", EAST) and site.status("a").state is not State.DELIVERED
     violations = judge(site.simulation.writer.history()).violations
     assert (8, "wrong position", "b") in {(one.promise, one.clause, one.task) for one in violations}
+
+
+@known_issue(2980, "a parcel that its robot comes back for keeps the trip that left without it")
+def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
+    trips = []
+    for delay_ms in range(0, 12, 2):  # the station stops around the commit of the second loading
+        site = Site()
+        site.submit("a", EAST)
+        site.submit("b", EAST)
+        assert site.run(60, partial(site.of, events.Handover), step_s=0.001)
+        site.run(delay_ms / 1000)
+        site.crash(HOME, for_s=20)
+        assert site.run(120, lambda site=site: len(site.drops()) == 2)
+        if site.of(events.Handover)[1].t > site.of(events.Drop)[0].t:
+            trips.append((site.status("a").trip, site.status("b").trip))
+    assert trips
+    expect(all(first != second for first, second in trips), trips)

@@ -1,0 +1,19 @@
+# 2980. Auditing several load positions, pauses and dispatches
+
+## The problem
+Robots can now carry four parcels, an operator can pause them or send them away, and VDA 5050 vehicles get traffic control by default. The audit knew none of this.
+Its only sites with real parcels had blind stands, where a robot takes one parcel, so giving its vehicles positions would have shown nothing.
+
+## What was added
+The promises M1 to M6 and F1 to F7 in [the list](../audit/PROMISES.md#several-parcels-aboard) come from the manual. Ten stories in `audit/site/stories/bundles.py` try them.
+The belts and some chutes have Modbus controllers, written from docs/drivers.md alone, which worked at the first attempt. The hall keeps each parcel's position, and the vehicles note when they move.
+
+## What it found
+| failure | who was wrong |
+| --- | --- |
+| M4: a parcel has the trip of another, which had been delivered before it was picked. | The product: [bug 2980](bugs/2980-a-parcel-keeps-the-trip-that-left-without-it.md). |
+| C5: a 429 with a place free, after a pick in which the dock link was cut, or which used the wrong position. | The audit. The station can't know then that the pick has ended. No earlier story had done either at a full belt. |
+| Vehicles that had finished a pick of nothing never worked again. | The audit, whose staff restarted the robot. The manual and the log say "restart it", and mean the vehicle. |
+| C26: a parcel went to a reject lane after its neighbour had fallen beside a chute. | The audit, whose hall had not noted that mishap for the whole deck. |
+
+`parcels-jump-the-line` no longer fails C12, so bug 2711 is fixed. It still fails C9, G3 and G5 as audit/README.md describes.
