@@ -1,8 +1,13 @@
 """`skerry size`, as a user runs it."""
 
+import os
 import re
+import signal
 import subprocess
 import sys
+import time
+from contextlib import suppress
+from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
@@ -48,3 +53,20 @@ def test_it_names_the_smallest_fleet_that_held_and_draws_the_curve(tmp_path):
     assert "enough" not in rows[answer - 1]
     assert answer > 1200 * 2 * 3 / 3600  # the lifts alone keep so many busy
     assert ElementTree.parse(tmp_path / "size.svg").getroot().tag.endswith("svg")
+
+
+@pytest.mark.full
+def test_no_simulation_outlives_the_command(tmp_path):
+    (tmp_path / "shed.map").write_text(SHED)
+    words = "shed.map --per-hour 1 --vehicle ghost --jobs 2"
+    command = [sys.executable, "-c", "from skerry_testbed.cli.size import size; size()", *words.split()]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, start_new_session=True) as parent:
+        try:
+            while len(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text().split()) < 2:
+                assert parent.poll() is None
+                time.sleep(0.1)
+            parent.terminate()
+            parent.communicate(timeout=30)  # the workers hold the pipe open for as long as they live
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(parent.pid, signal.SIGKILL)

@@ -17,6 +17,12 @@ _HIGHEST_FD = 1 << 20
 _libc = ctypes.CDLL(None)
 
 
+def tie_to(parent: int) -> bool:
+    """For a child that has just been forked. False if its parent has died already."""
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    return os.getppid() == parent
+
+
 def fork_tied(name: str, body: Callable[[], int], keep: Iterable[int] = ()) -> int:
     """Runs `body`, which returns an exit status, in a child that has only `keep` of the open files."""
     prctl, parent = _libc.prctl, os.getpid()
@@ -24,8 +30,7 @@ def fork_tied(name: str, body: Callable[[], int], keep: Iterable[int] = ()) -> i
         return pid
     status = 1
     try:
-        prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-        if os.getppid() == parent:
+        if tie_to(parent):
             prctl(_PR_SET_NAME, name.encode())
             _leave_parent(keep)
             status = body()

@@ -1,6 +1,7 @@
 """The scenario of a try, and its simulation on a core of its own."""
 
 import math
+import os
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
@@ -16,6 +17,7 @@ from skerry.floors.floor import Floor
 from skerry.floors.travel_times import TravelTimes
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.node_names import CAPACITY, Kind
+from skerry.runtime.forking import tie_to
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.metrics.allocation import parcel_metrics
 from skerry_testbed.checker.metrics.run_statistics import figures
@@ -67,7 +69,8 @@ class Tries:
         context = get_context("fork")
         done = context.Value("d", 0.0)
         total = sum(one.robots for one in tries) * self._end_s
-        with ProcessPoolExecutor(min(jobs, len(tries)), context, _start_worker, (self, done)) as pool:
+        shared = self, done, os.getpid()
+        with ProcessPoolExecutor(min(jobs, len(tries)), context, _start_worker, shared) as pool:
             try:
                 running = {pool.submit(_work, one) for one in tries}
                 while running:
@@ -119,8 +122,10 @@ def _cycle_s(scenario: Scenario, floor: Floor) -> float:
 _worker: "tuple[Tries, Synchronized[float]]"
 
 
-def _start_worker(tries: Tries, done: "Synchronized[float]") -> None:
+def _start_worker(tries: Tries, done: "Synchronized[float]", parent: int) -> None:
     global _worker
+    if not tie_to(parent):
+        os._exit(1)
     _worker = tries, done
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the parent's to handle
 
