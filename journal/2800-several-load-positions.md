@@ -43,3 +43,13 @@ Without generators on that path, and with an early answer for one position, it t
 The seeds from 2,000,000,000 borrow the case and the faults of the other kinds of seed in turn, so no older seed has changed.
 A seed cost 10 s at first, mostly for the ledgers of up to seven belts, over which the parcels were also spread thin. Nine in ten now choose the site with the fewest belts among five, and cost about 5 s.
 Seven in ten load a further parcel onto some robot.
+
+3,008 of these seeds were run, on four successive commits, and loaded 9,984 further parcels. None sent a parcel down a wrong chute or gave a false outcome. Five failed otherwise.
+
+| seed | what happened |
+| --- | --- |
+| 2000000499 | A parcel on a vehicle with no sensor ended `unconfirmed`, while another robot was down after a crash. It looks like [1847](bugs/1847-a-pick-beside-a-crashed-robot-ends-unconfirmed.md). |
+| 2000002236 | A parcel was redirected while its carrier waited at a full chute that was cut off from the ledger. The new chute reported it absent, and it ended `carrier_lost` in a reject lane. It was the only parcel aboard. |
+| 2000002384 | Another vehicle's failing drop blocked the chute for a minute. The task read `unconfirmed` for 2 s, and then `delivered`. Both vehicles had no sensor, and so one position. |
+| 2000003161 | A solid robot stood for 63 s. It has not been traced. |
+| 2000003259 | A parcel that never came ended `unconfirmed`, which is bug 1846. |
