@@ -56,7 +56,8 @@ Each is one run of the auction on seed 901, before the changes of 0.5.0 to jams.
 | sorter | 17,180 | 19,880 (1.16 times) | not run |
 
 The sort-overload runs broke no promise, and gave no parcel up. The sorter jams, as the model warned: its deliveries fell from 391 a minute to 268, which is under the 287 of one position.
-About 380 robots were loaded at a time, against 290, and the late ones were spread over the middle of the floor. With `central`, whose robots send no status reports, some parcels were given up there. A limit on the robots in the aisles has not been tried.
+It broke promise 7 with 39 long stands. It gave no parcel up, but one was still aboard when the drain ended, since its robot had gone to the chargers.
+About 380 robots were loaded at a time, against 290, and the late ones were spread over the middle of the floor. With `central`, whose robots send no status reports, some parcels were given up there. After the changes to jams, `central` still fell from 387 a minute to 287 in seven minutes. A limit on the robots in the aisles has not been tried.
 
 ## Not tried
 
