@@ -90,6 +90,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
 - [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
+- [2821](2821-a-robots-tour.md) A robot's tour, and the supply of robots that take several parcels.
 - [2840](2840-filling-robots.md) Filling robots that carry several parcels, and waiting for their tours.
 
 **The floor**
@@ -263,6 +264,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [2681](2681-what-a-lightly-loaded-station-does.md) What a lightly loaded station does, and the turns that it no longer takes.
 - [2720](2720-did-the-changes-add-up.md) Did the changes of 0.5.0 add up?
+- [2900](2900-backing-out-and-feeding-a-bay.md) Merges, backing out of a jam, heeding lights sooner, and why a faster bay did not shorten belt waits.
 - [2960](2960-sizing-a-fleet.md) Sizing a fleet.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
