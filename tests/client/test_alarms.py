@@ -150,6 +150,15 @@ def test_a_few_robots_far_apart_have_an_alarm_each(fault):
     assert [node for node, _ in alarms([], robots)] == ["robot-0", "robot-10", "robot-20"]
 
 
+def test_a_vehicle_that_ignores_theta_is_named_and_that_hides_no_emergency_stop():
+    stiff = {"fault": VehicleFault.IGNORES_TURNS}
+    problems = problems_of([], [robot(0, **stiff), robot(9, **stiff, **ESTOPPED)], [])
+    assert {one.node: one.kind for one in problems} == {
+        "robot-0": Trouble.VEHICLE_FAULT,
+        "robot-9": Trouble.ROBOT_ESTOPPED,
+    }
+
+
 def test_a_long_list_is_cut_short_but_not_of_what_lies_beneath_an_alarm():
     robots = [robot(number, loaded=number == 29, **FLAT) for number in range(30)] + [robot(30)]
     lines = printed([station(0, overdue=1)], robots)

@@ -1,12 +1,19 @@
 """What an operator is told of speeds that a site can't keep."""
 
+import dataclasses
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from skerry.auction import STRATEGY
 from skerry.model.equipment import TrafficSettings
+from skerry.model.scanner import Scanner
 from skerry.site_plan import describe, successor
+from skerry_testbed.fuzz import trial
+from skerry_testbed.world.scenario import RadioSpec
 from tests.admin.test_changing_rights import DRAFT, FIRST, with_settings
+from tests.known_issues import expect, known_issue
 
 
 def test_a_plan_that_lowers_the_top_speed_says_so():
@@ -20,3 +27,20 @@ def test_a_plan_that_lowers_the_top_speed_says_so():
 def test_a_slowest_speed_that_no_light_could_be_timed_for_is_refused():
     with pytest.raises(msgspec.ValidationError, match="slowest_m_s"):
         msgspec.convert({"slowest_m_s": 1e-320}, TrafficSettings)
+
+
+@pytest.mark.full
+@known_issue(2502, "vehicles of a quarter of a metre a second need over a minute to get round each other")
+def test_vehicles_whose_data_sheet_states_its_low_speed_keep_promise_7(monkeypatch):
+    case = trial.draw_any_case(seed := 37500024)
+    sheet = Scanner(body_m=0.4, side_m=0.15, front_m=0.2, response_s=0.2, warning_field=False)
+    scenario = replace(
+        case.scenario,
+        scanner=replace(sheet, restart_s=3, order_s=(0.05, 1), position_error_m=0.03),
+        fleet=replace(case.scenario.fleet, speed_m_s=(0.26, 0.26)),
+        radio=RadioSpec(eject_radios=True),
+    )
+    monkeypatch.setattr(trial, "draw_any_case", lambda _: dataclasses.replace(case, scenario=scenario))
+    failures = trial.run_trial(seed, STRATEGY).failures
+    assert {failure.clause for failure in failures} <= {"long stand"}
+    expect(not failures, failures)

@@ -12,6 +12,7 @@ from skerry.model.tasks import State, StatusCode
 from skerry.model.telemetry import Activity
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
+from skerry_testbed.checker.intervals import covered_s
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation
@@ -217,13 +218,18 @@ def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanne
     fleet_setup, random = FleetSetup(scenario, scenario.read_floor()), Random(seed)
     simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(places=places))
 
+    paused, pauses = set(), []
+
     def operate(second):
+        if paused:
+            pauses.append((second - 1, second))
         if second < 100 and random.random() < 0.3:
             wish = random.choice(["", *places]), random.random() < 0.5
         elif 100 <= second < 103:
             wish = ["", *places][second - 100], False
         else:
             return
+        (paused.add if wish[1] else paused.discard)(wish[0])
         station = simulation.hosts[random.choice(fleet_setup.floor.induct_ids)]
         station.call(lambda node, now: node.requests.pause(*wish, now, bool))
 
@@ -231,9 +237,10 @@ def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanne
     record = record_of(history := simulation.writer.history())
     assert record.figures.flow.delivered == record.figures.flow.saved > 30
     assert not record.figures.flow.contacts
-    assert [one.promise for one in record.judgement.findings if one.broken] in ([], [7])
-    stands = traffic_of(Evidence(history)).long_stands  # the checker knows nothing of pauses
-    assert [one for one in stands if one.end > 103 + 60] == []
+    # The checker knows nothing of pauses. So long stands are its only findings, and pauses must explain them.
+    stands = traffic_of(Evidence(history)).long_stands
+    assert sum(one.broken for one in record.judgement.findings) == len(stands)
+    assert [one for one in stands if one.end - one.start - covered_s(pauses, one.start, one.end) >= 60] == []
 
 
 def test_an_unknown_place_or_robot_is_refused():

@@ -3,6 +3,7 @@
 from itertools import groupby
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.floors.layout import Role, layout_of
@@ -119,8 +120,11 @@ def test_a_drained_robot_parks_and_comes_back_to_a_berth_now_and_then_to_ask():
     assert stays.count(Role.BERTH) >= 3 and seen.count(Role.PARKING) > 80
 
 
-def test_the_demo_keeps_every_promise():
+@pytest.mark.parametrize("has_scanners", [True, False], ids=["as it is", "with holds"])
+def test_the_demo_keeps_every_promise(has_scanners):
     scenario = read_scenario(SCENARIOS / "demo.toml")
+    if not has_scanners:
+        scenario = replace(scenario, scanner=None, radio=replace(scenario.radio, eject_radios=False))
     simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGY, MemoryWriter)
     simulation.run()
     record = record_of(simulation.writer.history())

@@ -129,7 +129,7 @@ def test_an_order_that_the_last_will_has_cancelled_gets_no_update():
 
 
 @pytest.mark.parametrize("faces_away", [False, True], ids=["on a junction", "beside one"])
-def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(faces_away, caplog):
+def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_has_a_fault(faces_away, caplog):
     class Stiff(SolidAgv):
         def point(self, node, edge):
             if "theta" in node["nodePosition"]:
@@ -142,10 +142,20 @@ def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_is_logged(faces_aw
     setup.start_cells, setup.equipment = [way[join - 1]], replace(setup.equipment, turn_s=3.0)
     fleet = DrivenFleet(setup, kind=Stiff)
     robot, onward = fleet.robots[0], tuple(way[join - 1 : join + 2])
+    assert robot.wired.pilot.fault() is None
     for route in (onward, onward[:0:-1])[: 1 + faces_away]:
         robot.route = route
         assert fleet.advance(fleet.now + 40, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
     assert any("theta" in getattr(record, "why", "") for record in caplog.records)
+    assert robot.wired.pilot.fault() is VehicleFault.IGNORES_TURNS
+
+
+def test_a_vehicle_that_makes_its_turns_has_no_fault():
+    fleet, robot, route = alone()
+    for way in (route, route[::-1]):
+        robot.route = way
+        assert fleet.advance(fleet.now + 60, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
+    assert robot.wired.pilot.fault() is None
 
 
 def test_a_lift_is_done_only_once_it_has_been_made_at_its_cell():

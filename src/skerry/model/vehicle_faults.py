@@ -31,6 +31,7 @@ class VehicleFault(StrEnum):
     ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
     MARKED_OFF = "marked_off"
     TRAFFIC_CONTROL_NOT_IN_PLAN = "traffic_control_not_in_plan"
+    IGNORES_TURNS = "ignores_turns"  # the vehicle works on, so any other fault is reported in its place
 
     @property
     def in_words(self) -> str:
@@ -65,5 +66,9 @@ _WORDS = {
     VehicleFault.MARKED_OFF: "runs, but is marked as switched off: use `skerry plan switched-off --undo`",
     VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN: (
         "only crawls: add `[equipment.traffic]` and `[equipment.scanner]` to site.toml, and apply that"
+    ),
+    VehicleFault.IGNORES_TURNS: (
+        "has a vehicle that ignores a node's `theta`, and so may touch others as it turns: "
+        "have its maker enable that, and restart the robot"
     ),
 }

@@ -46,7 +46,7 @@ class PilotedChassis:
 
     def fault(self) -> VehicleFault | None:
         fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
-        if not (fault or self._is_planned or self.pilot.is_confirmed):
+        if fault in (None, VehicleFault.IGNORES_TURNS) and not (self._is_planned or self.pilot.is_confirmed):
             return VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN
         return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 

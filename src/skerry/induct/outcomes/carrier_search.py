@@ -18,7 +18,8 @@ _ASK_EVERY_S = 10.0
 
 def is_on_its_way(report: RobotReport) -> bool:
     is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
-    return is_busy and report.fault in (None, VehicleFault.BLOCKED) and report.activity is not Activity.FLAT
+    can_drive = report.fault in (None, VehicleFault.BLOCKED, VehicleFault.IGNORES_TURNS)
+    return is_busy and can_drive and report.activity is not Activity.FLAT
 
 
 class CarrierSearch:

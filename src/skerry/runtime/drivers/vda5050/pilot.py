@@ -94,7 +94,10 @@ class Pilot:
         return self._writer.ids.digits > 0
 
     def fault(self) -> VehicleFault | None:
-        return self._diagnosis.named.fault if self._diagnosis.named else None
+        if self._diagnosis.named:
+            return self._diagnosis.named.fault
+        relay = self._supervisor.relay
+        return VehicleFault.IGNORES_TURNS if relay and relay.ignores_turns else None
 
     def cancellation(self) -> Body:
         return self._writer.instant(Kind.CANCEL)

@@ -43,6 +43,8 @@ class Relay:
         """What was left of the latest order. Where tracks cross, they show which the vehicle is on."""
         self.failures = 0
         """The orders and cancels in a row that the vehicle has not shown."""
+        self.ignores_turns = False
+        """It has once reported a turn on the spot as done, and had not made it."""
         self._chart, self._writer, self._lifts, self._polling = chart, writer, lifts, polling
         self._id = self._taken = self._refused = NO_ORDER
         self._passed = 0  # of the order that it has taken
@@ -86,6 +88,7 @@ class Relay:
             self._taken, self._passed, self.failures = self._id, sent.passed, 0
             self.cells = sent.cells
             if sent.has_missed_its_turn(state):
+                self.ignores_turns = True
                 self._writer.left_out.add("it ignores a node's theta, so it may touch another as it turns")
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
