@@ -21,3 +21,6 @@ There was no contact in 48 runs on tracks that were 0.84 to 0.87 m apart. The ma
 
 **What would not work.** A pilot can't know the true gap, so more pauses don't help. Refusing such layouts would refuse every fork, whose tracks pass through that distance as they part.
 A probe with the front field misses a neighbour that ends just behind the corner. Moving aside before the turn fails between two such tracks.
+
+**Is that fair to real scanners?** Makers ask for a field that is larger than what it must cover, by a tolerance. Datalogic's manual for its Laser Sentinel gives 100 mm, and SICK's add theirs in the same way.
+So a margin of 1.4 cm is one that a real vehicle can be set to keep, but only on top of that tolerance, and the manual now says so. A real vehicle then refuses more turns than the test bed's does, which can cost time and has not been simulated.

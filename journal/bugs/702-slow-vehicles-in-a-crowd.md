@@ -34,3 +34,5 @@ Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is th
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
 
 [Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.
+
+In season.toml with two load positions (seed 102), an empty robot circled for 63 s in a crowd of spare robots at a full line, beside one that had crashed. It is listed under 1225 for its length and its crowd, and was not traced further.
