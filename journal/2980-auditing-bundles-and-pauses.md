@@ -5,12 +5,13 @@ Robots can now carry four parcels, an operator can pause them or send them away,
 Its only sites with real parcels had blind stands, where a robot takes one parcel, so giving its vehicles positions would have shown nothing.
 
 ## What was added
-The promises M1 to M6 and F1 to F7 in [the list](../audit/PROMISES.md#several-parcels-aboard) come from the manual. Ten stories in `audit/site/stories/bundles.py` try them.
+The promises M1 to M6 and F1 to F7 in [the list](../audit/PROMISES.md#several-parcels-aboard) come from the manual. Eleven stories in `audit/site/stories/bundles.py` try them.
 The belts and some chutes have Modbus controllers, written from docs/drivers.md alone, which worked at the first attempt. The hall keeps each parcel's position, and the vehicles note when they move.
 
 ## What it found
 | failure | who was wrong |
 | --- | --- |
+| C7: a parcel that was dropped from the wrong position lies in a chute, and ends `carrier_lost`. | The product: [bug 2981](bugs/2981-a-restart-forgot-that-a-parcel-may-be-in-a-chute.md), which is fixed. |
 | M4: a parcel has the trip of another, which had been delivered before it was picked. | The product: [bug 2980](bugs/2980-a-parcel-keeps-the-trip-that-left-without-it.md). |
 | C5: a 429 with a place free, after a pick in which the dock link was cut, or which used the wrong position. | The audit. The station can't know then that the pick has ended. No earlier story had done either at a full belt. |
 | Vehicles that had finished a pick of nothing never worked again. | The audit, whose staff restarted the robot. The manual and the log say "restart it", and mean the vehicle. |

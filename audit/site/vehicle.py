@@ -51,6 +51,7 @@ class Vehicle:
         self._lift: Message | None = None
         self._lift_ends = self._gap_ends = self._reported_at = 0.0
         self._header_id = 0
+        self.errs_once = False  # its next drop with another parcel aboard lets go of that one
         self._client = Client(CallbackAPIVersion.VERSION2)
         self._client.on_connect = self._greet
         self._client.on_message = self._hear
@@ -215,7 +216,8 @@ class Vehicle:
         goes_wrong, is_bad = self._dice.random() < self._mishaps, self._dice.random() < 0.5
         is_pick, told = lift["actionType"] == "pick", self._position(lift)
         others = [one for one in self._deck if one is not told and bool(one) != is_pick]
-        if goes_wrong and others and self._dice.random() < 0.4:
+        if others and ((self.errs_once and not is_pick) or (goes_wrong and self._dice.random() < 0.4)):
+            self.errs_once = False
             self._hall.unsettle(self._robot, "wrong position")
             self._move_parcel(lift, others[0])
             self._hall.unsettle(self._robot, "wrong position")

@@ -149,6 +149,22 @@ def test_a_drop_from_the_wrong_position_is_no_delivery(dies):
     assert rig.wired.pilot.fault() is VehicleFault.LOAD_SENSOR
 
 
+@pytest.mark.parametrize("restarted", ["vehicle", "robot", "vehicle and robot"])
+def test_a_parcel_that_may_be_in_a_chute_keeps_its_doubt_through_a_restart(restarted):
+    rig = AgvRig().pick("A", "B").at_the_chute()
+    rig.agv.uses = "front"
+    assert rig.begin_drop("B") and not rig.is_delivered("B") and rig.left.in_the_chute == ["A"]
+    assert rig.aboard[0] == "A"
+    if "vehicle" in restarted:
+        rig.agv.restart()
+        rig.agv.say()
+        rig.run(10)
+    if "robot" in restarted:
+        rig.restart()
+    assert rig.aboard == {0: "A", 1: UNKNOWN} and Evidence.MISTAKEN in rig.state.loads[0].evidence
+    assert not rig.begin_drop("A")
+
+
 @pytest.mark.parametrize("unique_load_ids", [False, True])
 def test_a_drop_after_which_its_parcel_lies_on_the_other_position_is_no_delivery(unique_load_ids):
     """Like a conveyor, it lets go of the front load and moves the back one up. Only the names show that."""

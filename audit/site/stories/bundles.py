@@ -168,28 +168,36 @@ def piloted_bundles_under_faults(stage: Stage) -> None:
     _run(stage, _BeltsAndOrders, pause_s=14, steers_round=False)
 
 
+def _restart_the_stopped(stage: Stage, vehicles: list[Vehicle]) -> None:
+    """As the manual tells staff to."""
+    site = stage.site
+    stopped: list[str] = []
+    while not stage.warehouse.over.wait(15):
+        robots = send(site, "induct-0", "GET", "/v1/robots")[1].get("robots", ())
+        before, stopped = stopped, [one["name"] for one in robots if one.get("fault") and one["age_s"] < 10]
+        for robot in stopped:
+            vehicles[list(_MIXED).index(robot)].restart()
+            if robot in before:  # the vehicle's restart alone has not helped
+                site.kill(robot)
+                site.start(robot)
+
+
 @story("M1", "M5")
 def bundles_with_mishaps(stage: Stage) -> None:
-    """Parcels fall off and slide, and lifts use the wrong position. Staff restart what has stopped."""
-    vehicles = dict(zip(_MIXED, _open(stage, mishaps=0.15, counters=2)[2], strict=True))
-    site, warehouse = stage.site, stage.warehouse
-
-    def restart_the_stopped() -> None:
-        stopped: list[str] = []
-        while not warehouse.over.wait(15):
-            robots = send(site, "induct-0", "GET", "/v1/robots")[1].get("robots", ())
-            before, stopped = (
-                stopped,
-                [one["name"] for one in robots if one.get("fault") and one["age_s"] < 10],
-            )
-            for robot in stopped:
-                vehicles[robot].restart()
-                if robot in before:  # the vehicle's restart alone has not helped
-                    site.kill(robot)
-                    site.start(robot)
-
-    warehouse.spawn(restart_the_stopped)
+    """Parcels fall off and slide, and lifts use the wrong position."""
+    vehicles = _open(stage, mishaps=0.15, counters=2)[2]
+    stage.warehouse.spawn(_restart_the_stopped, stage, vehicles)
     time.sleep(stage.seconds)
+
+
+@story("M1", "M5")
+def drops_from_the_wrong_position(stage: Stage) -> None:
+    vehicles = _open(stage, counters=2)[2]
+    stage.warehouse.spawn(_restart_the_stopped, stage, vehicles)
+    for _ in range(2):
+        for vehicle in vehicles:
+            vehicle.errs_once = True
+        time.sleep(45)
 
 
 @story("M1")

@@ -169,6 +169,8 @@ def salvaged(deck: Deck, pose: Pose, *, only_the_lift: bool) -> Deck:
 
 def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
     position, sensor = deck.at(number), pose.sensor(number)
+    if position.has_vanished and position.is_mistaken and not sensor.loaded:
+        return position  # its ledger may have yet to hear that it can be in a chute
     vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
     is_empty = sensor.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else sensor.label or UNKNOWN_PARCEL
