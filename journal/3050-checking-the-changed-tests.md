@@ -26,4 +26,4 @@ One paused place puts off `no_robot` and `carrier_lost` on the whole site, for a
 ## The upgrade
 
 A site of 0.4.0 with two VDA 5050 vehicles, on a floor that is one cell wide, was made with that release. Its robots refuse to start under 0.5.0, and start again with `steers_round`.
-Neither the changelog nor the runbook warned of that before the step that has no way back, and the runbook applied the plan only after the start. Both now do.
+Neither the changelog nor the runbook warned of that before the step that has no way back, and the runbook applied the plan only after the start. A stopped site also needs `--accept site-stopped` for that. Both pages now say all of this.

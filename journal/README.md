@@ -270,6 +270,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
 - [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.
+- [3050](3050-checking-the-changed-tests.md) Were any tests or promises eased?
 - [2300](2300-breaking-the-stands.md) Trying to break blind stands, stand-ins and the VDA 5050 driver.
 - [2940](2940-fleet-control.md) Fleet control: an order is a service state, and a pause is a halt.
 - [2941](2941-status-on-4320-nodes.md) `skerry status` and the console on 4,320 nodes.
