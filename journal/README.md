@@ -274,3 +274,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2300](2300-breaking-the-stands.md) Trying to break blind stands, stand-ins and the VDA 5050 driver.
 - [2940](2940-fleet-control.md) Fleet control: an order is a service state, and a pause is a halt.
 - [2941](2941-status-on-4320-nodes.md) `skerry status` and the console on 4,320 nodes.
+- [3000](3000-breaking-bundles-and-pauses.md) Trying to break bundles, pauses, the upgrade and `skerry size`.
