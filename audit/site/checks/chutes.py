@@ -89,7 +89,8 @@ def _check_unloadings(judge: Judge, task: Task, chutes: dict[str, Chute]) -> Non
         if not (chute := chutes.get(drop["at"])):
             continue
         for promise, spans, late_s in (("P2", chute.full, BUTTON_S), ("P3", chute.drained, 0.0)):
-            since = next((a + late_s for a, b in spans if a + late_s + SLACK_S < drop["t"] < b), None)
+            began = drop["t"] - LIFT_S * bool(judge.has_parcels)  # the hall notes the end of a lift
+            since = next((a + late_s for a, b in spans if a + late_s + SLACK_S < began < b), None)
             if spans:
                 ok = since is None or _may_have_been_ordered(judge, task, drop, since)
                 judge.case(
