@@ -34,6 +34,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 - [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
 - [2581](2581-what-a-robot-still-costs.md) What a robot still costs, and why a step is no cheaper.
+- [2920](2920-three-seasons-whole.md) Three seasons whole: the disk's turns, the root's share of the air, and strain.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.

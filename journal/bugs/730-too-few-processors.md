@@ -15,7 +15,13 @@ A large run on one machine keeps its history and its undo logs in memory until i
 ## Cost
 The history takes memory. A run that is killed with SIGKILL leaves it there until the next run in the same folder.
 
-## What is still open
-A fleet that needs more processors than it has agrees late, and does not recover while the load lasts. On a quiet host it went on saving. On a busy one, three-seasons.toml and six-halls.toml both stopped saving, though their histories were in memory, and nearly every induct station waited for the disk. Another run on a busy host went on saving. We have not traced why.
+## Two more parts
+six-halls.toml also stopped saving on a quiet host, so a busy host is not the cause. [Journal 2920](../2920-three-seasons-whole.md) traces it.
 
-`tests/process/test_few_processors.py` has the marked test. In one run after this change, a hall refused no task on two cores, and still failed on one.
+- A robot of a run syncs on a thread that goes before all robots' logic, so it gives its turn at the disk back sooner (`tests/process/test_sync_priority.py`).
+- A node whose alarms ring late sends and repairs less (`tests/auction/test_strain.py`).
+
+## What is still open
+- On a host that took 12 of the 32 cores away, six-halls.toml still stopped saving, with threads of every kind waiting for a turn at the disk.
+- After 30 s on under half of its cores, three-seasons.toml went on saving, but had not caught up 50 s later.
+- `tests/process/test_few_processors.py` has the marked test. A hall saves every task on two cores, though it loads none, and still refuses some on one.
