@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from itertools import islice
 
-from skerry.fleet_orders.places import spots_in
+from skerry.fleet_orders.places import cells_in, spots_in
 from skerry.fleet_orders.relay import OrderRelay
 from skerry.fleet_orders.subjects import FLEET, is_in_force, subject_of
 from skerry.floors.floor import Cell
@@ -26,6 +26,10 @@ class StationOrders:
             self.relay.learn(state, now)
         paused, orders = self.pauses(), self._context.orders
         orders.has_a_pause, orders.fleet_is_paused = bool(paused), "" in paused
+        areas = (orders.places[name] for name in paused if name)
+        cells = frozenset(cell for area in areas for cell in cells_in(area, self._context.floor))
+        if cells != orders.paused_cells:  # `BarredChutes` works anew for each new set
+            orders.paused_cells = cells
 
     def pauses(self) -> dict[str, ServiceState]:
         """Those in force, by the place's name. The fleet's has none."""

@@ -16,10 +16,12 @@ from skerry.robot.course import Course, drop_off
 from skerry.robot.drop_reporter import DropReporter
 from skerry.robot.dwell import Dwell
 from skerry.robot.parking import Parking
+from skerry.robot.resume_wait import ResumeWait
 from skerry.robot.store import RobotStore
 
 
 class Purpose(Enum):
+    AWAIT_RESUME = auto()  # a paused place bars the way to the job that it would have (`resume_wait.py`)
     DWELL = auto()  # it has just been loaded, and has room for more (`dwell.py`)
     AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
     ASK_OUTCOME = auto()  # a chute keeps it waiting, so it asks an induct station (`outcome_trip.py`)
@@ -61,10 +63,20 @@ class JobChooser:
         self._dwell = dwell
         self._drop_reporter = drop_reporter
         self._parking = parking
+        self._resume_wait = ResumeWait(context)
         self.due = inf
         """When to choose again, if nothing happens first."""
 
     def choose(
+        self, state: VehicleState, course: Course | None, asking_at: NodeId | None, wishes: Wishes, now: float
+    ) -> Job:
+        job, wait = self._first_job(state, course, asking_at, wishes, now), self._resume_wait
+        if wait.keeps_from(job.cell, state, now):
+            self.due = min(self.due, wait.due)
+            return Job(Purpose.AWAIT_RESUME, wait.target)
+        return job
+
+    def _first_job(
         self, state: VehicleState, course: Course | None, asking_at: NodeId | None, wishes: Wishes, now: float
     ) -> Job:
         self.due = self._dwell.ends_at

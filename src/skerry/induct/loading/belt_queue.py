@@ -22,6 +22,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from skerry.fleet_orders.barred_ways import BarredChutes
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt, unaccounted_for
@@ -65,7 +66,7 @@ class BeltQueue:
         self.stand = BlindStand(belt, ledger, context.recorder)
         self.pace = Pace()
         self._ranking = Ranking(context, ledger, config, self.pace)
-        self._withholding = Withholding(chutes)
+        self._withholding = Withholding(chutes, BarredChutes(context))
         self.withhold = self._withholding.ask
         self._coming: set[str] = set()  # to a first-in, first-out belt
         self._unlisted: set[str] = set()  # their parcels may be on the belt, though its list lacks them

@@ -1,7 +1,8 @@
 """The eject stations whose parcels are kept on the belt.
 
 A robot sent to a dead, full or drained chute is lost to the fleet for minutes, so the parcels that are
-bound for one are *withheld*. They keep their places, and draw no robot.
+bound for one are *withheld*. They keep their places, and draw no robot. The same goes for a chute to
+which a paused place bars the way.
 
 A fleet that stands still is to be spared a change of its views. So in a halt, and always if a chute has only
 fallen silent, withholding begins when a robot is at the dock or a parcel arrives. Until then it matters
@@ -11,6 +12,7 @@ one vehicle's.
 
 from math import inf
 
+from skerry.fleet_orders.barred_ways import BarredChutes
 from skerry.induct.chutes.states import ChuteStates
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
@@ -19,7 +21,8 @@ _SWITCH_S = 120.0
 
 
 class Withholding:
-    def __init__(self, chutes: ChuteStates) -> None:
+    def __init__(self, chutes: ChuteStates, barred: BarredChutes) -> None:
+        self._barred = barred
         self._chutes = chutes
         self._revision = -1
         self._blocked: set[NodeId] = set()
@@ -71,4 +74,6 @@ class Withholding:
             self._revision, blocked = self._chutes.revision, self._chutes.blocked()
             self._is_urgent |= blocked != self._blocked
             self._blocked = blocked
-        return self._silent | self._blocked
+        barred = self._barred.now()
+        self._is_urgent |= not barred <= self.ejects
+        return self._silent | self._blocked | barred

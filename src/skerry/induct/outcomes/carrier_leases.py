@@ -7,7 +7,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
-    an operator has paused the fleet, or any place                          likewise, once that is over
+    an operator has paused the fleet, or any place                          likewise, once that is over, or longer
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
@@ -192,11 +192,16 @@ class CarrierLeases:
                 timer.reach_s = self.trips.reach_s(row)
 
     def _hold(self, now: float) -> None:
-        """When an operator's pause ends, each carrier has the time for a whole trip from anywhere."""
+        """When an operator's pause ends, each carrier has the time for a whole trip from anywhere.
+
+        It may stand where the resume doesn't reach it. So until it is sighted, it is waited for as long as
+        under an emergency stop.
+        """
         for task, timer in self.timers.items():
             if (row := self._ledger.rows.get(task)) and row.picked:
                 timer.away_s = timer.away_s or self.trips.away_s(row)
                 timer.extend(now + max(self._config.give_up_s, timer.away_s))
+                timer.paused_until = now + self._config.standstill_max_s
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""

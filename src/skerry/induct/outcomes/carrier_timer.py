@@ -41,13 +41,14 @@ class CarrierTimer:
     held_s: float = 0.0  # from then to its latest sighting
     renewed_until: float = -inf
     reported_until: float = -inf  # by its carrier's status reports
+    paused_until: float = -inf  # it may have missed the end of an operator's pause
     ignores_reports: bool = False  # they are about another parcel, or about drives that lead nowhere
     reach_s: float | None = None  # its longest trip to ask the way, which is worked out once it is late
 
     def renew(self, fresh: "CarrierTimer", *, is_on_time: bool) -> None:
         self.overdue_at = fresh.overdue_at if is_on_time else self.overdue_at
         self.late_at, self.absent_since = fresh.late_at, inf
-        self.age_s = self.age_s or 0.0
+        self.age_s, self.paused_until = self.age_s or 0.0, -inf
         self.halted_s = self.missed_s = self.unseen_s = self.stuck_s = self.away_s = 0.0
         self.renewed_until = max(self.renewed_until, fresh.void_from)
 
@@ -112,6 +113,7 @@ class CarrierTimer:
         return max(
             self.late_at + self.halted_s + (self.reach_s or 0.0),
             self.void_from,
+            self.paused_until,
             self.renewed_until,
             self.reported_until,
         )
