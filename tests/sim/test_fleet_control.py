@@ -31,7 +31,12 @@ ROWS = [
     "..............................",
 ]
 OTHER = HOME + 1
-PLACES = {"middle": (13, 0, 16, 9), "corner": (13, 0, 16, 3), "workshop": (10, 9, 11, 9)}
+PLACES = {
+    "middle": (13, 0, 16, 9),
+    "corner": (13, 0, 16, 3),
+    "workshop": (10, 9, 11, 9),
+    "belts": (0, 0, 0, 9),
+}
 STARTS = [(4, 3), (8, 4), (12, 5), (20, 4)]
 KINDS = {"ghosts": "", "holds": "[traffic]", "scanners": "radio.eject_radios = true\n[traffic]\n[scanner]"}
 IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 120}
@@ -168,13 +173,24 @@ def test_all_nodes_agree_when_a_pause_and_a_resume_cross(apart_s):
 @each_kind
 def test_no_robot_crosses_a_paused_place_and_no_carrier_is_given_up_there(toml):
     site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
-    order(site, "pause", "middle", True)
-    barcodes = load(site, 2)
+    site.save("p0", EJECT)
+    site.save("p1", EJECT + 1, at=OTHER)
+
+    def both():
+        return {site.ask(at, "read", at, name).status.state for at, name in ((HOME, "p0"), (OTHER, "p1"))}
+
+    def columns():
+        return [cells(site)[robot] % 30 for robot in site.physics.carriers()]
+
+    assert site.run(60, lambda: len(columns()) == 2 and min(columns()) >= 2, step_s=0.1)
+    for place in ("belts", "middle"):  # with no belt to wait at, they drive up to the place
+        order(site, "pause", place, True)
     farthest = 15 if not toml else 12
     assert not site.run(150, lambda: max(cell % 30 for cell in cells(site)) > farthest, step_s=0.2)
-    assert states(site, barcodes) == {State.PICKED_UP}
-    order(site, "pause", "middle", False)
-    assert all_arrive(site, barcodes)
+    assert both() == {State.PICKED_UP} and max(columns()) >= 12
+    for place in ("belts", "middle"):
+        order(site, "pause", place, False)
+    assert site.run(200, lambda: both() == {State.DELIVERED}, step_s=5)
 
 
 @pytest.mark.parametrize("toml", [KINDS["holds"], KINDS["scanners"]])
