@@ -7,7 +7,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
-    an operator has paused the fleet, or any place                          likewise, once that is over, or longer
+    an operator has paused the fleet, or any place                          at least as long, once that ends
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
