@@ -12,7 +12,7 @@ But recovery took 5.7 s more. While induct-0 waited for witnesses, it answered a
 None yet. The checker should take the end of a recovery from the history. A station that waits for witnesses could also decline proposals, which would save those seconds.
 
 ## Test
-A story in `tests/checker/test_undeliverable.py` is expected to fail. The seed has had another history since the fix of 1125, and passes.
+A story in `tests/checker/test_undeliverable.py` is expected to fail, and so is the seed. In its present history the plan is confirmed at induct-0 at 59 s and at induct-1 at 77 s. induct-0 crashes in between, before either has recovered.
 
 ## Cost
 None, as nothing has changed.

@@ -153,3 +153,29 @@ def test_a_parcel_is_delivered_if_a_redirect_crosses_the_permit_of_a_chute_that_
     (outcome,) = site.run()
     assert outcome == "delivered" or site.history.counters["clearance_for_no_chute"]
     expect(outcome == "delivered", outcome)
+
+
+@pytest.mark.parametrize("crashes", [2, 5])
+def test_a_parcel_is_delivered_by_a_chute_that_restarts_after_another_has_released_its_permit(crashes):
+    """Bug 3030. The first chute fills with its permit in hand, and the second crashes with each of its own."""
+    toml, rows = f"{ONE_TASK}\nchutes.per_destination = 2", ["E.....S"] * 2 + ["E......"] * 2
+    site = Site(toml, belt=Sensors(), chute=Sensors(), vehicle=Sensors(), rows=rows)
+    crashed = []
+
+    def fill(chute):
+        site.deaf.add(Kind.ROBOT)
+        site.simulation.inject(FaultSpec(kind="full", for_s=100), [chute])
+        site.after(3000, site.deaf.clear)
+        site.at_the_first(Kind.EJECT, "Ask", crash)
+
+    def crash(chute):
+        if len(crashed) < crashes:
+            site.at_the_first(Kind.EJECT, "Ask", crash)
+            if chute == Kind.EJECT:
+                crashed.append(chute)
+                raise PowerCut(FaultSpec(kind="crash", for_s=1))
+
+    site.at_the_first(Kind.EJECT, "Ask", fill)
+    assert site.run() == ["delivered"]
+    assert len(crashed) == crashes
+    assert site.history.counters["permit_released"]

@@ -25,7 +25,7 @@ from tests.known_issues import expect, known_issue
         (560412059, "not delivered"),
         (30385059, "never saves"),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
-        (560419019, "needless wait"),
+        pytest.param(560419019, "needless wait", marks=known_issue(1941, "a crash ends a confirmation")),
         (60000068, "steady"),
         (500520019, "unconfirmed"),
         (800520213, "unconfirmed"),

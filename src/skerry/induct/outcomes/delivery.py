@@ -182,7 +182,7 @@ class Delivery:
             if row.deliverable and not self._director.is_welcome(row, request):
                 yield from self._send_on(incarnation, request, row, chute)
                 return
-        if row.deliverable and row.needs_new_round_for(incarnation):
+        if row.deliverable and row.needs_new_round_for(request.label.eject, incarnation):
             self._ledger.write(row.with_round_closed())
             yield from self.recall.open_next_round(row.task)
             row = self._ledger.rows[row.task]
