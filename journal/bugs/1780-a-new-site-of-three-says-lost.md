@@ -3,7 +3,7 @@
 ## How it showed
 The checks' fixer found fuzz seed 600745281. The mirror of a site of two stations dies after 0.3 s, and is written off. Both ledgers say `lost`, though they never had a task.
 
-Seed 32209047 shows the same with three induct stations, and 100412155 with four.
+Seeds 32209047 and 110000005 show the same with three induct stations, and 100412155 with four.
 
 ## Cause
 By a reading of `has_lost_all_witnesses`: two new disks look like two replaced ones, whose only copy is on the station that was written off.
