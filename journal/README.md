@@ -34,6 +34,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 - [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
 - [2581](2581-what-a-robot-still-costs.md) What a robot still costs, and why a step is no cheaper.
+- [2920](2920-three-seasons-whole.md) Three seasons whole: the disk's turns, the root's share of the air, and strain.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -231,6 +232,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [320](320-auditing-the-stations.md) Auditing evacuations, followers, batches and zones.
 - [2320](2320-auditing-true-outcomes.md) Auditing true outcomes, with parcels that have places.
 - [2710](2710-auditing-cutoffs-and-new-transfers.md) Auditing cutoffs, bystanders of a fault, and the rewritten transfers.
+- [2980](2980-auditing-bundles-and-pauses.md) Auditing several load positions, pauses and dispatches.
 - [2780](2780-a-second-reading-of-changed-tests.md) A second reading of the tests that changed, and what was put back.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
@@ -269,6 +271,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
 - [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.
+- [3050](3050-checking-the-changed-tests.md) Were any tests or promises eased?
 - [2300](2300-breaking-the-stands.md) Trying to break blind stands, stand-ins and the VDA 5050 driver.
 - [2940](2940-fleet-control.md) Fleet control: an order is a service state, and a pause is a halt.
 - [2941](2941-status-on-4320-nodes.md) `skerry status` and the console on 4,320 nodes.
+- [3000](3000-breaking-bundles-and-pauses.md) Trying to break bundles, pauses, the upgrade and `skerry size`.

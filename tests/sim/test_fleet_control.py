@@ -12,6 +12,7 @@ from skerry.model.tasks import State, StatusCode
 from skerry.model.telemetry import Activity
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
+from skerry_testbed.checker.intervals import covered_s
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation
@@ -30,7 +31,12 @@ ROWS = [
     "..............................",
 ]
 OTHER = HOME + 1
-PLACES = {"middle": (13, 0, 16, 9), "corner": (13, 0, 16, 3), "workshop": (10, 9, 11, 9)}
+PLACES = {
+    "middle": (13, 0, 16, 9),
+    "corner": (13, 0, 16, 3),
+    "workshop": (10, 9, 11, 9),
+    "belts": (0, 0, 0, 9),
+}
 STARTS = [(4, 3), (8, 4), (12, 5), (20, 4)]
 KINDS = {"ghosts": "", "holds": "[traffic]", "scanners": "radio.eject_radios = true\n[traffic]\n[scanner]"}
 IMPATIENT = {"overdue_s": 5, "grace_s": 5, "give_up_s": 15, "standstill_max_s": 5, "no_robot_s": 120}
@@ -167,13 +173,24 @@ def test_all_nodes_agree_when_a_pause_and_a_resume_cross(apart_s):
 @each_kind
 def test_no_robot_crosses_a_paused_place_and_no_carrier_is_given_up_there(toml):
     site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
-    order(site, "pause", "middle", True)
-    barcodes = load(site, 2)
+    site.save("p0", EJECT)
+    site.save("p1", EJECT + 1, at=OTHER)
+
+    def both():
+        return {site.ask(at, "read", at, name).status.state for at, name in ((HOME, "p0"), (OTHER, "p1"))}
+
+    def columns():
+        return [cells(site)[robot] % 30 for robot in site.physics.carriers()]
+
+    assert site.run(60, lambda: len(columns()) == 2 and min(columns()) >= 2, step_s=0.1)
+    for place in ("belts", "middle"):  # with no belt to wait at, they drive up to the place
+        order(site, "pause", place, True)
     farthest = 15 if not toml else 12
     assert not site.run(150, lambda: max(cell % 30 for cell in cells(site)) > farthest, step_s=0.2)
-    assert states(site, barcodes) == {State.PICKED_UP}
-    order(site, "pause", "middle", False)
-    assert all_arrive(site, barcodes)
+    assert both() == {State.PICKED_UP} and max(columns()) >= 12
+    for place in ("belts", "middle"):
+        order(site, "pause", place, False)
+    assert site.run(200, lambda: both() == {State.DELIVERED}, step_s=5)
 
 
 @pytest.mark.parametrize("toml", [KINDS["holds"], KINDS["scanners"]])
@@ -217,13 +234,18 @@ def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanne
     fleet_setup, random = FleetSetup(scenario, scenario.read_floor()), Random(seed)
     simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(places=places))
 
+    paused, pauses = set(), []
+
     def operate(second):
+        if paused:
+            pauses.append((second - 1, second))
         if second < 100 and random.random() < 0.3:
             wish = random.choice(["", *places]), random.random() < 0.5
         elif 100 <= second < 103:
             wish = ["", *places][second - 100], False
         else:
             return
+        (paused.add if wish[1] else paused.discard)(wish[0])
         station = simulation.hosts[random.choice(fleet_setup.floor.induct_ids)]
         station.call(lambda node, now: node.requests.pause(*wish, now, bool))
 
@@ -231,9 +253,10 @@ def test_pauses_at_any_moment_of_a_busy_floor_cause_no_contact_and_no_jam(scanne
     record = record_of(history := simulation.writer.history())
     assert record.figures.flow.delivered == record.figures.flow.saved > 30
     assert not record.figures.flow.contacts
-    assert [one.promise for one in record.judgement.findings if one.broken] in ([], [7])
-    stands = traffic_of(Evidence(history)).long_stands  # the checker knows nothing of pauses
-    assert [one for one in stands if one.end > 103 + 60] == []
+    # The checker knows nothing of pauses. So long stands are its only findings, and pauses must explain them.
+    stands = traffic_of(Evidence(history)).long_stands
+    assert sum(one.broken for one in record.judgement.findings) == len(stands)
+    assert [one for one in stands if one.end - one.start - covered_s(pauses, one.start, one.end) >= 60] == []
 
 
 def test_an_unknown_place_or_robot_is_refused():
