@@ -113,7 +113,8 @@ def patience_that_runs_through_a_split(patch):
 
 
 def turning_away_a_robot_that_could_wait(patch):
-    patch.setattr(RobotNode, "_battery_is_low", lambda self: True)
+    arrival = RobotNode._arrival
+    patch.setattr(RobotNode, "_arrival", lambda *arguments: replace(arrival(*arguments), battery_low=True))
 
 
 def taking_go_for_the_result(patch, kind):

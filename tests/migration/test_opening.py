@@ -122,8 +122,9 @@ def test_the_records_that_are_to_grow_are_read_with_a_later_releases_fields_at_t
 
 def test_a_service_state_is_stored_as_before_and_may_grow():
     state = ServiceState(ME, 7, ServiceMode.DRAINED)
-    assert msgpack.encode(state) == msgpack.encode([ME, 7, 1])
-    assert msgpack.decode(msgpack.encode([ME, 7, 1, "a later field"]), type=ServiceState) == state
+    assert msgpack.encode(state) == msgpack.encode([ME, 7, 1, -1])
+    for stored in ([ME, 7, 1], [ME, 7, 1, -1, "a later field"]):  # format 4 has no spot
+        assert msgpack.decode(msgpack.encode(stored), type=ServiceState) == state
 
 
 def test_a_plan_above_this_releases_protocol_level_is_refused():

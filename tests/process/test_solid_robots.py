@@ -39,7 +39,8 @@ def test_one_robot_is_towed_comes_back_and_delivers(tmp_path: Path) -> None:
 
 
 def test_a_vehicle_with_a_scanner_is_towed_comes_back_and_delivers(tmp_path: Path) -> None:
-    (scenario := scenario_in(tmp_path)).write_text(f"{SCENARIO}scanner = {{ brake_m_s2 = 10.0 }}")
+    slower = SCENARIO.replace("[5.0, 5.0]", "[2.5, 2.5]")  # its scanner may not more than halve its speed
+    (scenario := scenario_in(tmp_path)).write_text(f"{slower}scanner = {{ brake_m_s2 = 10.0 }}")
     with Command("run", scenario, tmp_path / "out") as run:
         assert run.finish() == 0
     report = json.loads((run.out / "report.json").read_text())

@@ -65,7 +65,7 @@ def test_history_prints_the_documented_lines_in_time_order(tmp_path: Path) -> No
     assert [line["t"] for line in lines] == sorted(line["t"] for line in lines)
     assert {"t": 0, "ev": "groups", "groups": [["robot-0", "robot-1", "robot-2", "induct-0"]]} in lines
     assert {"t": 5.1, "ev": "view", "node": "robot-2", "task": "a", "claimant": None} in lines
-    assert {"t": 15, "ev": "drop", "task": "a", "robot": "robot-0", "at": "eject-0"} in lines
+    assert {"t": 15, "ev": "drop", "task": "a", "robot": "robot-0", "at": "eject-0", "position": 0} in lines
 
 
 def test_compare_pools_seeds_and_needs_no_history(tmp_path: Path) -> None:

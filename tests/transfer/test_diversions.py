@@ -38,14 +38,14 @@ def test_a_diversion_that_a_crash_cut_short_is_made_at_the_next_start():
 
 
 def assembled_belt(monkeypatch, link, file, conveyor, syncs):
-    monkeypatch.setattr("skerry.runtime.assembly.InductNode", lambda context, auctioneer, belt, *_: belt)
+    monkeypatch.setattr("skerry.runtime.assembly.InductNode", lambda _, __, belt, *___: Mock(belt=belt))
     assembly = Mock(context=link.context(Kind.INDUCT), _computer=Mock(disk=FillingDisk()))
     assembly._unpacked.terms = None
     monkeypatch.setattr("skerry.runtime.assembly.PlanAcceptor", Mock())
-    belt, _ = Assembly.induct(
+    node, _ = Assembly.induct(
         assembly, Mock(), link, Mock(), conveyor, file, lambda _, work, done: syncs.append((work, done))
     )
-    return belt
+    return node.belt
 
 
 def test_a_diversion_is_remembered_after_a_power_cut_in_the_sync_of_the_belts_file(monkeypatch):

@@ -52,8 +52,8 @@ _FIRST_OF_EACH_KIND = (
 
 def with_bundles(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
     """These seeds, and one of this kind for every second plain one."""
-    chosen = (seed for seed in plain if seed % 2 == 0 and 0 <= seed < len(BUNDLE_SEEDS))
-    return [*seeds, *(BUNDLE_SEEDS[seed] for seed in chosen)]
+    chosen = (seed for seed in plain if seed % 2 == 1 and 0 <= seed < len(BUNDLE_SEEDS))
+    return [*seeds, *(BUNDLE_SEEDS[seed - 1] for seed in chosen)]
 
 
 def lender_of(seed: int) -> int:
