@@ -157,7 +157,7 @@ def test_a_parcel_is_delivered_if_a_redirect_crosses_the_permit_of_a_chute_that_
 
 @pytest.mark.parametrize("crashes", [2, 5])
 def test_a_parcel_is_delivered_by_a_chute_that_restarts_after_another_has_released_its_permit(crashes):
-    """Bug 3030. The first chute fills with its permit in hand, and the second crashes with each of its own."""
+    """Bug 3030. The first chute fills with its permit in hand, and the second crashes with its own."""
     toml, rows = f"{ONE_TASK}\nchutes.per_destination = 2", ["E.....S"] * 2 + ["E......"] * 2
     site = Site(toml, belt=Sensors(), chute=Sensors(), vehicle=Sensors(), rows=rows)
     crashed = []
