@@ -171,6 +171,17 @@ def test_all_nodes_agree_when_a_pause_and_a_resume_cross(apart_s):
 
 
 @each_kind
+def test_a_place_that_is_paused_before_parcels_come_is_not_crossed_and_costs_none(toml):
+    site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
+    order(site, "pause", "middle", True)
+    barcodes = load(site, 2)
+    assert not site.run(150, lambda: max(cell % 30 for cell in cells(site)) > 12, step_s=0.2)
+    assert states(site, barcodes) == {State.WAITING}
+    order(site, "pause", "middle", False)
+    assert all_arrive(site, barcodes)
+
+
+@each_kind
 def test_no_robot_crosses_a_paused_place_and_no_carrier_is_given_up_there(toml):
     site = site_of(toml, starts=STARTS[:3], **IMPATIENT | {"no_robot_s": 300})
     site.save("p0", EJECT)
