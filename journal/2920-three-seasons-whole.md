@@ -15,7 +15,8 @@ A thread holds its turn while it waits for a processor, and a robot waited behin
 | before, to second 40 | 496 s | 1,500 samples of blocked threads; promises 3, 4 and 5 broke |
 | the same with the disks in memory | 156 s | 16.5 cores; no promise broke |
 | real disks and that thread, to second 60 | 212 s | every task saved; 3 and 4 broke; it had recovered by second 40, and took 18.7 cores; allocation p99 1.08 s |
-| with all that follows, to second 90 | 1,855 s | **it stopped saving again,** with robots and stations waiting for turns |
+| with all that follows, to second 60 | 14 s | no promise broke; 18.6 cores; allocation p99 0.84 s |
+| the same, to second 90 | 1,855 s | **it stopped saving again,** with robots and stations waiting for turns |
 
 A fresh virtual machine loses 3 to 9 cores to its host while its memory is first written. The later runs had that done beforehand.
 
@@ -43,7 +44,7 @@ In these runs of three seasons, 18 busy loops took their cores from about second
 | **2, 30, 5** | 1 | 59, 42, 44, 24, 30, 25 | 2.7 s |
 | 5, 50, 8 | 0 | 65, 58, 46, 35, 31, 21 | 6.8 s |
 
-**Neither had recovered by second 100.** Both still took 29 cores, and broke promises 3, 4 and 5. The second also broke 7. We made no such run without strain. The overloaded runs without it never improved, and had ten times the stale frames a second.
+**Neither had recovered by second 100.** Both still took 29 cores, and broke promises 3, 4 and 5. The second also broke 7. We made no such run without strain. The overloaded runs before it never improved.
 A backlog has no bids ahead, so its listings and bids are flooded, and floods cost this site about all that the machine has.
 
 Strain may cost a burst something. With it and without it, side by side, skewed-burst.toml had allocation p99s of 0.72 and 0.71 s on one seed, and 0.81 and 0.62 s on another.
