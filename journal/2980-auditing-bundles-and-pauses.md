@@ -12,9 +12,10 @@ The belts and some chutes have Modbus controllers, written from docs/drivers.md 
 | failure | who was wrong |
 | --- | --- |
 | C7: a parcel that was dropped from the wrong position lies in a chute, and ends `carrier_lost`. | The product: [bug 2981](bugs/2981-a-restart-forgot-that-a-parcel-may-be-in-a-chute.md), which is fixed. |
+| C12: such a parcel reads `waiting` again, just before it ends. | The product: [bug 2982](bugs/2982-a-parcel-in-the-wrong-chute-waits-again.md). |
 | M4: a parcel has the trip of another, which had been delivered before it was picked. | The product: [bug 2980](bugs/2980-a-parcel-keeps-the-trip-that-left-without-it.md). |
 | C5: a 429 with a place free, after a pick in which the dock link was cut, or which used the wrong position. | The audit. The station can't know then that the pick has ended. No earlier story had done either at a full belt. |
-| C5: a 429 with a place free, 2 s after the restart of a robot whose kill had cut a pick short. | Neither, by the manual: `loads` counts only after 3 s. The check is unchanged, and still fails there. |
+| C5: a 429 with a place free, up to 8 s after the restart of a robot that was killed in a pick. | Neither, by the manual: `loads` counts only after 3 s, and without the vehicle's word the belt's sensor counts after 14 s. The check is unchanged, and still fails there. |
 | P2: a parcel went down a chute whose button was pressed in the drop. | The audit, which took the end of the hall's drop for its beginning. |
 | Vehicles that had finished a pick of nothing never worked again. | The audit, whose staff restarted the robot. The manual and the log say "restart it", and mean the vehicle. |
 | C26: a parcel went to a reject lane after its neighbour had fallen beside a chute. | The audit, whose hall had not noted that mishap for the whole deck. |

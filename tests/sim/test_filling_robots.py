@@ -223,3 +223,23 @@ def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
             trips.append((site.status("a").trip, site.status("b").trip))
     assert trips
     expect(all(first != second for first, second in trips), trips)
+
+
+@known_issue(2982, "a parcel that was dropped from the wrong position reads `waiting` again")
+def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
+    site = Site()
+    site.load(a=[EAST], b=[WEST])
+    site.physics.wrong_position = lambda robot, lift: 1 - lift.position if lift.delivers else None
+    assert site.run(60, site.drops)
+    ((barcode, _),) = site.drops()
+    answers = []
+
+    def has_ended():
+        site.simulation.hosts[HOME].call(
+            lambda node, now: node.requests.read(HOME, barcode, now, answers.append)
+        )
+        return answers and answers[-1].status.state is State.UNDELIVERABLE
+
+    assert site.run(90, has_ended, step_s=0.004)
+    states = {answer.status.state for answer in answers}
+    expect(states == {State.PICKED_UP, State.UNDELIVERABLE}, states)
