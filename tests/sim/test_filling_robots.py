@@ -225,6 +225,7 @@ def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
     expect(all(first != second for first, second in trips), trips)
 
 
+@pytest.mark.full
 @known_issue(2982, "a parcel that was dropped from the wrong position reads `waiting` again")
 def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
     site = Site()
