@@ -16,7 +16,7 @@ The belts and some chutes have Modbus controllers, written from docs/drivers.md 
 | M4: a parcel has the trip of another, which had been delivered before it was picked. | The product: [bug 2980](bugs/2980-a-parcel-keeps-the-trip-that-left-without-it.md). |
 | C5: a 429 with a place free, after a pick in which the dock link was cut, or which used the wrong position. | The audit. The station can't know then that the pick has ended. No earlier story had done either at a full belt. |
 | C5: a 429 with a place free, up to 8 s after the restart of a robot that was killed in a pick. | Neither, by the manual: `loads` counts only after 3 s, and without the vehicle's word the belt's sensor counts after 14 s. The check is unchanged, and still fails there. |
-| B2: two parcels that went to a reject lane without their labels, just before a pause, had no outcome 5 minutes after the resume. | Not settled. After a resume, stations wait `standstill_max_s` for any carrier that is not seen with its parcel, even one that has since been loaded again. The audit did not wait that long. |
+| B2: two parcels that went to a reject lane without their labels, just before a pause, had no outcome 5 minutes after the resume. | The product: [bug 3060](bugs/3060-a-pause-holds-a-free-robots-old-lease.md). After a resume, stations wait `standstill_max_s` for any carrier that is not seen with its parcel, even one that has since been loaded again. The audit did not wait that long. |
 | P2: a parcel went down a chute whose button was pressed in the drop. | The audit, which took the end of the hall's drop for its beginning. |
 | Vehicles that had finished a pick of nothing never worked again. | The audit, whose staff restarted the robot. The manual and the log say "restart it", and mean the vehicle. |
 | C26: a parcel went to a reject lane after its neighbour had fallen beside a chute. | The audit, whose hall had not noted that mishap for the whole deck. |

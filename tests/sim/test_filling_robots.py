@@ -13,6 +13,7 @@ from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
 from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import HOME, SimSite
+from tests.sim.test_fleet_control import order
 from tests.world.floors import fleet_setup_of
 
 FAR_WEST, WEST, EAST, FAR_EAST = range(Kind.EJECT, Kind.EJECT + 4)
@@ -244,3 +245,21 @@ def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
     assert site.run(90, has_ended, step_s=0.004)
     states = {answer.status.state for answer in answers}
     expect(states == {State.PICKED_UP, State.UNDELIVERABLE}, states)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "is_paused",
+    [False, pytest.param(True, marks=known_issue(3060, "a pause holds a free robot's old lease"))],
+)
+def test_a_parcel_that_its_robot_has_rejected_ends_as_soon_after_a_pause(is_paused):
+    site = Site()
+    site.load(a=[EAST], b=[WEST])
+    site.physics.wrong_position = lambda robot, lift: 1 - lift.position if lift.delivers else None
+    assert site.run(260, lambda: not site.physics.carriers())
+    assert site.status("a").state is State.PICKED_UP
+    order(site, "pause", "", is_paused)
+    site.run(5)
+    order(site, "pause", "", False)
+    site.run(900, step_s=5)
+    expect(site.status("a").state is State.UNDELIVERABLE, "the task is still open")
