@@ -17,6 +17,7 @@ Every change to an existing test, the checker, the fuzzer, the world, a scenario
 
 - [Bug 2770](bugs/2770-a-drift-into-a-half-turned-neighbour.md) is closed by an assumption, which real scanners can meet.
 - The tests of 1745 and 1928 play both histories, and find the same states. So no node can know.
+- Seed 560419019 is now expected to fail. It is the seed that first showed the open bug 1941, and its new history was traced to that.
 - The checker's rules for several parcels come down to the earlier ones for one parcel.
 - The audit's `steers_round` keeps its sites as they were. Later stories try the new default, but with no bodies, and its README says so.
 - The audit now excuses a 429 while a cut dock link hides the end of a pick, which no station can know of. Its other new excuses need several load positions.
