@@ -31,10 +31,10 @@ def test_a_follower_gets_each_outcome_once_through_a_death_its_own_restarts_and_
         hub.submit_many(Submission(barcode, "induct-0", "eject-0") for barcode in ("before", "carried"))
         hub.cancel("before", "induct-0")
         assert next(stream).task.id == "before"
-        site.kill("eject-0")
+        site.unplug_dock("eject-0")
         site.start("robot-0")
         site.await_state("carried", "picked_up")
-        site.kill("induct-0")
+        site.kill("eject-0", "induct-0")
         site.start("eject-0")
         task, cursor = next(stream)
         assert (task.id, task.state) == ("carried", "delivered")

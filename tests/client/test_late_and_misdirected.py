@@ -98,11 +98,11 @@ def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its
     with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site:
         site.start("induct-0", "induct-1", "induct-2", "induct-3", "robot-0", "eject-0")
         site.await_ready()
-        site.kill("eject-0")  # the robot will have nowhere to unload
+        site.unplug_dock("eject-0")  # the robot will have nowhere to unload
         site.submit("P", at="induct-2")
         site.await_state("P", "picked_up", at="induct-2")
         eventually(lambda: site.ask("GET", "/v1/tasks/P").json().get("state") == "picked_up")
-        site.kill("induct-2")
+        site.kill("eject-0", "induct-2")
         assert skerry("plan", "remove", "induct-2", "--site", site.folder).returncode == 0
         done = skerry("plan", "apply", "--yes", "--patience", 60, "--site", site.folder)
         # The plan is made, but the eject station that is off would still believe the removed one's key.

@@ -23,6 +23,11 @@ MAP = ROOT / "scenarios" / "bench.map"
 FOUR_INDUCTS = Path(__file__).with_name("four_inducts.map")  # the fewest that go on without one
 SKERRY = [sys.executable, "-m", "skerry"]
 ENV = os.environ | {"PYTHONPATH": str(ROOT / "src")}
+_WITHOUT_A_DOCK_LINK = """
+import skerry.cli, skerry.runtime.launch as launch
+launch._dock = lambda *_: launch.Unplugged()
+skerry.cli.main()
+"""
 
 T = TypeVar("T")
 
@@ -117,6 +122,15 @@ class Bench:
             process = self.running.pop(name)
             process.kill()
             process.wait()
+
+    def unplug_dock(self, eject: str) -> None:
+        """Restarts an eject station so that it hears no robot, and a parcel for it stays on its carrier.
+
+        A dead station would not do: its parcels stay on their belts once it has been silent for 4.5 s.
+        """
+        self.kill(eject)
+        file = str(self.folder / f"{eject}.toml")
+        self.spawn(eject, [sys.executable, "-c", _WITHOUT_A_DOCK_LINK, "eject", file])
 
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()

@@ -107,12 +107,11 @@ def test_a_wave_is_sorted_past_a_full_chute_and_a_drained_one(site):
 @pytest.mark.parametrize("stays_dead", [False, pytest.param(True, marks=pytest.mark.full)])
 def test_a_carried_parcel_is_redirected_away_from_a_dead_chute_whose_drain_is_pending(site, stays_dead):
     hub = Hub(site)
+    site.unplug_dock("eject-2")
     site.start("robot-0")
-    hub.submit("P0", "LEEDS")
-    hub.ended("P0")  # the robot runs, so it fetches the next parcel before a silence withholds that
-    site.kill("eject-2")
     hub.submit("P1", ODD)
     site.await_state("P1", "picked_up")
+    site.kill("eject-2")
     assert "is saved, and pending" in hub.run("drain", "eject-2", "--patience", 5, status=3)
     assert site.insist_stamped("PUT", "/v1/nodes/eject-2/drain").status_code == 202
     hub.await_conditions("", "", "drain pending", "")
