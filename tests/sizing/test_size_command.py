@@ -15,6 +15,8 @@ from click.testing import CliRunner
 
 from skerry.model.errors import BadInput
 from skerry_testbed.cli.size import size
+from skerry_testbed.sizing.search import Result
+from skerry_testbed.sizing.tries import Tries
 
 SHED = "type octile\nheight 4\nwidth 12\nmap\nE..........E\n............\n............\nS....S.....S\n"
 
@@ -28,6 +30,7 @@ SHED = "type octile\nheight 4\nwidth 12\nmap\nE..........E\n............\n......
         ("small.map --per-hour 600 --load-positions 5", "fleet.load_positions: expected"),
         ("small.map --per-hour 600 --battery 3600 600", "has no chargers"),
         ("small.map --per-hour 600 --plot /no/such/folder/size.svg", "--plot .* can be written"),
+        ("small.map --per-hour 600 --plot size.txt", "--plot size.txt: expected a name that ends in"),
         ("no-such.map --per-hour 600", "no-such.map"),
         ("small --per-hour 600 --speed-m-s 2", "--speed-m-s: the scenario says that"),
     ],
@@ -70,3 +73,14 @@ def test_no_simulation_outlives_the_command(tmp_path):
         finally:
             with suppress(ProcessLookupError):
                 os.killpg(parent.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize(("name", "begins"), [("a.png", b"\x89PNG"), ("a.PDF", b"%PDF"), ("a.svg", b"<?xml")])
+def test_the_plot_has_the_format_that_its_name_says(tmp_path, monkeypatch, name, begins):
+    def run(self, tries, *_):
+        return [Result(one.robots, [1.0], [0.0], 600.0, 0, 0) for one in tries]
+
+    monkeypatch.setattr(Tries, "run", run)
+    result = CliRunner().invoke(size, ["small.map", "--per-hour", "600", "--plot", str(tmp_path / name)])
+    assert result.exit_code == 0, result.output
+    assert (tmp_path / name).read_bytes().startswith(begins)

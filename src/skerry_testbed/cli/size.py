@@ -13,13 +13,13 @@ from skerry.admin.examples import or_example
 from skerry.cli.lif_options import lif_options
 from skerry.floors.lif import LifOptions
 from skerry.model.errors import BadInput, as_bad_input
-from skerry_testbed.report.plots import svg
 from skerry_testbed.sizing.answer import lines, plot
 from skerry_testbed.sizing.search import Search
 from skerry_testbed.sizing.tries import Tries
 from skerry_testbed.world.scenario import Scenario, find_scenario, read_scenario, scenario_of
 
 _STEPS = 1000  # of a progress bar
+_PLOTS = ("svg", "png", "pdf")
 _TRAFFIC: dict[str, dict[str, Any]] = {
     "scanner": {"traffic": {}, "scanner": {}, "radio": {"eject_radios": True}},
     "holds": {"traffic": {}},
@@ -49,7 +49,13 @@ _TRAFFIC: dict[str, dict[str, Any]] = {
 @lif_options
 @click.option("--parcels", default=1000, type=click.IntRange(100, 100_000), help="The fewest in each run.")
 @click.option("--jobs", type=click.IntRange(min=1), help="Processes; by default one for each core.")
-@click.option("--plot", "to", default="size.svg", type=click.Path(dir_okay=False, path_type=Path))
+@click.option(
+    "--plot",
+    "to",
+    default="size.svg",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="A file whose name ends in .svg, .png or .pdf.",
+)
 def size(
     path: Path, per_hour: float, wait_s: float, parcels: int, jobs: int | None, to: Path, **site: Any
 ) -> None:
@@ -63,6 +69,8 @@ def size(
             raise BadInput(f"{option} {value:g}: expected from {least:g} to 1,000,000")
     if not os.access(to if to.exists() else to.absolute().parent, os.W_OK):
         raise BadInput(f"--plot {to}: expected a file that can be written, in a folder that exists")
+    if (kind := to.suffix.lower().removeprefix(".")) not in _PLOTS:
+        raise BadInput(f"--plot {to}: expected a name that ends in .svg, .png or .pdf")
     tries = Tries(_scenario(path, site), per_hour, wait_s, parcels)
     jobs = jobs or len(os.sched_getaffinity(0))
     search = Search(wait_s, tries.guess, tries.most, jobs)
@@ -74,7 +82,7 @@ def size(
                 search.add(result)
     click.echo("\n".join(lines(search, tries.scenario)))
     with as_bad_input(f"--plot {to}", OSError):
-        to.write_bytes(svg(plot(search, tries.scenario)))
+        plot(search, tries.scenario).savefig(to, format=kind, dpi=160)
     click.echo(f"Plot: {to.resolve()}")
     sys.exit(0 if search.answer else 1)
 
