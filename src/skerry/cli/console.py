@@ -1,20 +1,17 @@
 """`skerry console`: the page that shows a running site."""
 
-import gc
 import os
 import socket
 from pathlib import Path
 
 import click
 
+from skerry.cli.site_status import collect_garbage_seldom
 from skerry.console.server import run
 from skerry.console.site_server import site_application
 from skerry.model.errors import as_bad_input
 
 CONSOLE_PORT = 7380
-
-_OBJECTS_A_COLLECTION = 100_000
-"""At Python's 700, the collector keeps going through a large site's 80,000 tasks."""
 
 
 @click.command(context_settings={"show_default": True})
@@ -27,7 +24,7 @@ _OBJECTS_A_COLLECTION = 100_000
 )
 def console(site: Path, listen: str, port: int, ca: Path | None, archive: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
-    gc.set_threshold(_OBJECTS_A_COLLECTION)
+    collect_garbage_seldom()
     app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"), archive)
     run(app, listen_and_announce("Console", listen, port))
 

@@ -1,5 +1,6 @@
 """What `skerry status` says of a whole hub: each induct station, the fleet in one line, and what is wrong."""
 
+import gc
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
@@ -14,11 +15,18 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
 
 _LISTED = 10  # alarms of one kind, and chutes or destinations
+_OBJECTS_A_COLLECTION = 100_000
+
+
+def collect_garbage_seldom() -> None:
+    """At Python's 700 objects, the collector keeps going through a large site's robots and tasks."""
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
 
 
 def read_hub(client: Client, induct: str | None) -> Reply:
     if induct is not None and induct not in client.transport.stations:
         raise BadInput(f"{induct}: the site has no such induct station")
+    collect_garbage_seldom()
     status = client.status(wait=induct is None)
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
