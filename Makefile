@@ -4,8 +4,9 @@ READY := .venv/.ready
 # Unlike pytest's `-n auto`, nproc counts only the cores that this process may use.
 WORKERS ?= $(shell OMP_THREAD_LIMIT=12 nproc)
 PYTEST := $(BIN)/pytest -q --dist worksteal --durations=15 --hypothesis-profile=repeatable
+PLAIN_PYTEST = env SKERRY_COMPILED=0 $(PYTEST) $(shell grep -rl --include='test_*.py' mark.plain_python tests)
 
-.PHONY: compile demo test test-full test-virtual-time test-real-time bench lint requirements
+.PHONY: compile demo test test-full test-real-time test-virtual-time test-plain-python durations bench lint requirements
 
 $(READY): requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv
@@ -26,21 +27,36 @@ lint: $(READY)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# A cross-section of the tests. On a fresh clone with two cores it takes under 15 minutes, with the set-up.
 test: lint compile
-	$(PYTEST) -n $(WORKERS) -m "not full and not plain_python"
-	SKERRY_COMPILED=0 $(PYTEST) -n $(WORKERS) -m "not full and plain_python"
+	$(PYTEST) -n $(WORKERS) --within 450 -m "not full and not plain_python"
+	$(PLAIN_PYTEST) --within 10 -m "not full and plain_python"
 
-# Each test in real time has eight cores to itself. Those on virtual time use what these leave idle.
-VIRTUAL_TIME := tests/fuzz tests/induct tests/ledger tests/sim tests/test_compiled.py tests/world
+# Every test. Those in real time mostly sleep, and those on virtual time use the cores that these leave idle.
 test-full: compile
-	$(MAKE) --jobs=2 --keep-going --output-sync test-virtual-time test-real-time
+	$(MAKE) --jobs=3 --keep-going --output-sync test-real-time test-virtual-time test-plain-python
+
+# No test here may have a limit in real time, since it can wait long for a core.
+VIRTUAL_TIME := $(addprefix tests/,auction baselines checker eject fuzz grants induct ledger net pilot robot sim \
+	site_plan test_compiled.py traffic transfer vehicles/test_shared_floor.py world)
+REAL_TIME := $(addprefix --ignore=,$(VIRTUAL_TIME))
+RESULTS := runs/tests
+
+# Small sites share the machine. Then each full test has eight cores to itself.
+test-real-time: $(READY)
+	$(PYTEST) -n $(WORKERS) --longest-first -m "not full and not plain_python" $(REAL_TIME) --junitxml=$(RESULTS)/small.xml
+	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m "full and not alone" $(REAL_TIME) --junitxml=$(RESULTS)/full.xml
+	$(PYTEST) -n 1 -m alone tests/process
 
 test-virtual-time: $(READY)
-	nice -n 19 $(PYTEST) -n $(WORKERS) -m full $(VIRTUAL_TIME)
+	nice -n 19 $(PYTEST) -n $(WORKERS) --longest-first -m "not plain_python" $(VIRTUAL_TIME) --junitxml=$(RESULTS)/virtual.xml
 
-test-real-time: $(READY)
-	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m "full and not alone" $(addprefix --ignore=,$(VIRTUAL_TIME))
-	$(PYTEST) -n 1 -m alone tests/process
+test-plain-python: $(READY)
+	nice -n 19 $(PLAIN_PYTEST) -n 4 --longest-first -m plain_python --junitxml=$(RESULTS)/plain.xml
+
+# After test-full: records how long each test took, by which tests are chosen and ordered.
+durations: $(READY)
+	$(BIN)/python -m tests.schedule $(RESULTS)/*.xml
 
 # About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
 bench: compile

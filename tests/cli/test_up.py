@@ -32,6 +32,7 @@ def children(process):
     return {child.name(): child for child in psutil.Process(process.pid).children()}
 
 
+@pytest.mark.main_job
 def test_up_runs_the_nodes_and_the_console_restarts_them_and_takes_them_along(site):
     with up(site, "Ready.") as process:
         url = re.search(r"Console: (\S+)", (site.parent / "up.log").read_text())[1]

@@ -24,6 +24,7 @@ def metric(site, name):
     return float(re.search(rf"^{re.escape(name)} (\S+)$", page, re.MULTILINE)[1])
 
 
+@pytest.mark.main_job
 def test_the_guide_s_examples_and_the_metrics_of_the_work(tmp_path, monkeypatch, capsys):
     with bench(tmp_path, inducts=1, ejects=2) as site:
         site.start(*site.names)

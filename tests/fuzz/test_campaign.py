@@ -52,6 +52,7 @@ def tally_of(seeds, jobs):
     return tally
 
 
+@pytest.mark.main_job
 def test_a_small_fixed_sample_passes_and_every_promise_was_judged():
     tally = tally_of(range(12), jobs=2)
     assert {what[0] for what, count in tally.judged.items() if count} >= set("12346")

@@ -39,7 +39,9 @@ def differences(stored, task, but=()):
     }
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize(
+    "version", ["0.1.0", "0.2.0", "0.3.0", pytest.param("0.4.0", marks=pytest.mark.main_job)]
+)
 def test_every_task_reads_as_before_and_each_open_one_is_delivered_once(tmp_path, version):
     with running(StoredSite(version, tmp_path)) as site:
         stored = {task["uid"]: task for task in json.loads((site.folder / "tasks.json").read_text())}

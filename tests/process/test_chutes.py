@@ -4,6 +4,8 @@ import json
 import signal
 from pathlib import Path
 
+import pytest
+
 from skerry_testbed.history import read_history
 from skerry_testbed.history.json_lines import lines
 from skerry_testbed.report import conclude
@@ -27,6 +29,7 @@ nodes = ["eject-0"]
 """
 
 
+@pytest.mark.main_job
 def test_a_run_sorts_to_chutes_that_fill_and_are_drained(tmp_path: Path) -> None:
     with Command("run", scenario_in(tmp_path, "duration_s = 4", SORTING), tmp_path / "out") as run:
         assert run.finish() == 0

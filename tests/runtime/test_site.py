@@ -40,6 +40,7 @@ def follow_the_guide(site):
         assert re.fullmatch(pattern, output, re.DOTALL), f"$ {command}\n{output}"
 
 
+@pytest.mark.main_job
 def test_two_stations_and_three_robots_deliver_parcels(tmp_path):
     with bench(tmp_path, inducts=2, ejects=2, robots=3) as site:
         site.start(*site.names)

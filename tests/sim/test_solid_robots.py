@@ -121,6 +121,7 @@ def test_a_drained_robot_parks_and_comes_back_to_a_berth_now_and_then_to_ask():
 
 
 @pytest.mark.parametrize("has_scanners", [True, False], ids=["as it is", "with holds"])
+@pytest.mark.main_job
 def test_the_demo_keeps_every_promise(has_scanners):
     scenario = read_scenario(SCENARIOS / "demo.toml")
     if not has_scanners:
