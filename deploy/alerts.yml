@@ -1,5 +1,5 @@
 # Example Prometheus alerts. prometheus.yml scrapes each station under the job name "skerry", with its name as `instance`.
-# docs/runbook.md says what to do about each.
+# docs/console.md says what to do about each.
 groups:
   - name: skerry
     rules:

@@ -33,7 +33,7 @@ That is within the noise. It stays because the route's time is the truer one.
 The 15% for bids is near what was measured for loaded trips (17 to 27% on narrows.toml). The limit on robots bound for a bay, and the guard's extra minute, were put in by calculation and not measured by themselves.
 
 ## Figures
-[docs/traffic.md](../docs/traffic.md#figures) has them. The machine was shared, and a second of 600 robots with the auction took about 4 s of a processor, so there was time for one seed each, and not for every scenario in full.
+[docs/traffic.md](3107-the-rules-of-the-road-in-full.md#figures) has them. The machine was shared, and a second of 600 robots with the auction took about 4 s of a processor, so there was time for one seed each, and not for every scenario in full.
 
 Joining at the third place raised solid-overload.toml from 12,300 to 13,180 deliveries an hour. The other runs still joined at the tail. They also came before two mends for the long stands of 61 and 63 s on narrows.toml, whose causes I inferred: a carrier for a dead end held out for 48 s in any jam, and a rest of 2 s beside a block restarted the clock for jams.
 Of 160 solid fuzz seeds on the way, five failed: 30 (a battery of 100 s, which the solid seeds no longer draw), 43 and 65 (mended), 101 (a maze, bug 700) and 191 (a long stand, not traced).

@@ -12,7 +12,7 @@ The fuzzer had missed all three, because a retirement used up its allowance of l
 ## What was chosen
 Quorum sizes are fixed by the generation. **A generation whose members can't prove that it is the latest needs every station in service.** That one rule took the place of "all who are left are enough"
 and of the witnesses for a generation of one, and it is what founding a ledger already did. A retirement needs a commit quorum of each ledger, or an acceptance of loss.
-An acceptance lets those who are left form the next generation, and changes no quorum of the old one. [docs/ledger.md](../docs/ledger.md#quorums-never-shrink) has the rules.
+An acceptance lets those who are left form the next generation, and changes no quorum of the old one. [docs/ledger.md](3101-the-ledger-in-full.md#quorums-never-shrink) has the rules.
 
 ## Options
 These were ruled out by counterexamples on paper, and not built.

@@ -21,7 +21,7 @@ Those repeats were meant to shorten the belt wait, which at peak has hardly move
 
 ## As real processes
 
-[The results](../docs/results.md#chutes-peak-season-and-bids-ahead) have the bursts and storms. They ran side by side on one quiet machine, each on its own cores. In the first seed's runs, its processors waited 43 s in all for the host's, and in the others 2 s.
+[The results](../docs/results.md) have the bursts and storms. They ran side by side on one quiet machine, each on its own cores. In the first seed's runs, its processors waited 43 s in all for the host's, and in the others 2 s.
 The old commit was not run in turn with them. Journals [150](150-what-the-sites-path-costs.md) and [168](168-gossip-on-flat-state.md) have its figures, from other seeds.
 A real burst takes 0.3 to 0.4 s longer than a simulated one. The flood's brakes brought it back to about where it was before bids ahead, and no further.
 

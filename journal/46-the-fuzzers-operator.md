@@ -33,7 +33,7 @@ and 180 eject stations of another site plugged in.
 | 1594 | A lost parcel of a removed station would have waited for hours: the floor's distance to a removed station is "unreachable", which was taken for 65 km. | `test_a_lost_parcel_of_a_removed_station_gets_its_outcome_in_the_usual_time` |
 | 2666 | A spare with an old plan file answered 422 to the repeat of a saved task, before it had caught up, because it didn't know the chute. | `test_a_spare_with_an_old_plan_does_not_call_a_saved_task_invalid` |
 | 1286 | A carrier out of radio contact kept calling a moved station's old dock address. | `tests/site/test_carrier.py` |
-| none: reasoning from 2666 | A spare whose plan file is from when the station stood alone started a new ledger, and answered 404. It now asks the eject stations first. That narrows the window and does not close it ([docs/plan.md](../docs/plan.md#limits)). | `test_a_spare_with_the_plan_of_when_it_stood_alone_does_not_start_a_new_ledger` |
+| none: reasoning from 2666 | A spare whose plan file is from when the station stood alone started a new ledger, and answered 404. It now asks the eject stations first. That narrows the window and does not close it ([docs/plan.md](3104-the-plan-in-full.md#limits)). | `test_a_spare_with_the_plan_of_when_it_stood_alone_does_not_start_a_new_ledger` |
 
 Three kinds of failure were the fuzzer's own: it let a station lose its disk while it was still alone in the plan, it told the checker of a removal 30 s late,
 and an old copy's belt silently swallowed parcels.

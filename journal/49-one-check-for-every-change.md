@@ -27,7 +27,7 @@ whatever was wrong, also what had gone wrong since its user last looked. Each ob
 
 A majority is no obstacle to a working site, which needs as many to save a task. Where most stations are dead, the operator names each as off,
 and those that answer vote. That statement and `site-stopped` can be false, so rival plans remain possible, and `apply` can still join them.
-So can a lost disk make them, on a site with an odd number of induct stations ([limits](../docs/plan.md#limits)). Quorums that always share
+So can a lost disk make them, on a site with an odd number of induct stations ([limits](3104-the-plan-in-full.md#limits)). Quorums that always share
 two stations would prevent that, but a site of three could then revoke no robot without a flag while one station is dead.
 
 **Old folders.** A three-way merge of drafts would have to guess when both sides have added `robot-1`. So a stale draft is refused, and

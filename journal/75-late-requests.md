@@ -16,7 +16,7 @@ Only the last was built. The others were dropped on paper, for the reason given.
 | Each write names the version that it replaces | A 429 has no row, so no version. Nor has a redirect that changed nothing. Each kind of write needs its own rule. |
 | A client's id and sequence number, as in Raft's sessions | The table has to be replicated, a 429 would need a commit, and each run of the command line is a new client. |
 | Make every answer end all older stamps | Two requests for different parcels would then collide, and a burst would take many round trips. |
-| **A stamp from the station, compared for each barcode or node** | Chosen. [docs/tasks.md](../docs/tasks.md#late-copies) describes it. |
+| **A stamp from the station, compared for each barcode or node** | Chosen. [docs/tasks.md](../docs/integration.md#a-barcode-that-comes-again) describes it. |
 
 Four details took thought.
 - **The stamp has the random incarnation, not the epoch.** A lone station with an old disk uses an epoch a second time.

@@ -114,7 +114,7 @@ A wait that ends before the ledger's first question still goes unseen, and may b
 **31015133, `carrier_lost` with too little excuse: the checker was wrong.** The carrier was down for 15 s and came back with an empty disk and the site's first plan, which lacked its parcel's eject station. It drove to another eject station
 for a newer plan, as it should, and so arrived 10 s later, 0.4 s after its token was voided. The outcome was true, and came 31 s after the pickup, where the fuzzer's patience is 28 s. The history now records which eject stations each node's plan has, and the checker counts such a carrier as held up until its plan has the right one.
 
-**31022367, tasks lost: mended.** It was within the known limit of [plan.md](../docs/plan.md#old-disks-with-old-plan-files). A site grew from one station to two. The first lost its disk and started on the first plan, while the second station was down, the only eject station
+**31022367, tasks lost: mended.** It was within the known limit of [plan.md](3104-the-plan-in-full.md#old-disks-with-old-plan-files). A site grew from one station to two. The first lost its disk and started on the first plan, while the second station was down, the only eject station
 of that plan was paused, and its own radio was deaf. It saw just what it would see at the site's first start, and after 5 s it founded a new ledger.
 We first made every start on one or two hosts wait until an eject station has answered, which would cover old disks too. But a site's only eject station may be gone for good, and then a restart leaves its saved tasks with no outcome.
 Of 10,000 seeds from 31300000, 76 have four induct stations at most and lose their only eject station for good, and 10 of those failed so. **Now only a founding waits**, since a station with no ledger owes no outcome, and all 76 pass.

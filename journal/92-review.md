@@ -30,7 +30,7 @@ At commit a69540c5, none of over 800 failed in any of those ways. One, seed 829,
 | the disagreement of 2.5 s | Not reproduced. It needed clocks far apart, which fits [bug 63](bugs/63-a-jump-of-the-clock-ends-every-lease.md), fixed since, but that is a guess. With that fix, 145 seeds with 30% loss and such clocks passed. |
 | the two on the shortest batteries | Not reproduced. The charging had been mended at about that time (see the last row below). With the code of today, 97 seeds with such batteries and clocks passed. |
 
-Later still, seed 829 passed with five different draws of clocks, so its `unconfirmed` can't be traced either. The fuzzer now draws such clocks, and judges promises 3, 4 and 5 while the site is changed ([checker.md](../docs/checker.md#the-fuzzers-harsher-seeds)).
+Later still, seed 829 passed with five different draws of clocks, so its `unconfirmed` can't be traced either. The fuzzer now draws such clocks, and judges promises 3, 4 and 5 while the site is changed ([checker.md](../docs/checker.md)).
 Its plans had never changed the key that the radios use, and from seed 350,000,000 on they do. Of 114 such seeds, 79 changed the site, 46 the key by a careless operator's plan, 26 had 25 robots or more, and 40 had clocks far apart. None failed.
 
 A wrong guess: the test of a replayed greeting first allowed 1.75 times the quiet traffic, and measured 1.85. It now holds the greetings to the ration that the transceiver states,

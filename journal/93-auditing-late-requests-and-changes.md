@@ -5,7 +5,7 @@ An audit of commit 2820055, by somebody who wrote none of it and mended nothing.
 namespace, where routing rules cut its cables. The verdicts use the clients' records and the nodes' logs, and not `skerry.judge`. The scripts are not in the repository.
 
 ## What is promised
-To a client ([promises](../docs/promises.md), [the client](../docs/client.md), [tasks](../docs/tasks.md)):
+To a client ([promises](../docs/promises.md), [the client](../docs/client.md), [tasks](../docs/integration.md#a-barcode-that-comes-again)):
 - A saved task gets a true and final outcome, which can be read, also at a mirror. The stream of outcomes misses none, through restarts and removals.
 - A parcel is picked up at most once. Each attempt at each station is a task of its own.
 - Only a full station answers 429, with `Retry-After`, and that task is never picked up. `Refused` means that nothing changed.
@@ -76,7 +76,7 @@ None loses a task or causes a second pickup.
    The next `keys revoke` completes that plan unchecked, and the four others restart and answer 503. Applied at that moment, the same plan is refused.
    The same happens if the stations die while `plan apply` waits for its "y".
 3. **The stream of outcomes can end with `BadInput` when a station is removed.** It lists the stations to try, waits at a slow one, and meanwhile reloads a list that lacks the next.
-4. **Voters forget a chosen plan on a site of six too.** [plan.md](../docs/plan.md#limits) admits this for an odd number. A station that catches up regains its ledgers but not its vote, so two disks that are lost
+4. **Voters forget a chosen plan on a site of six too.** [plan.md](3104-the-plan-in-full.md#limits) admits this for an odd number. A station that catches up regains its ledgers but not its vote, so two disks that are lost
    one after the other are enough. A second operator's plan then takes the version, and the first one's revocation is not made. The first operator is told of the rival plans at the next apply, and `--accept rival-plans` mends it.
 5. **A mirror's 404 can be contradicted** by the late copy of a submission that ended `Unknown`. [integration.md](../docs/integration.md#late-copies) says so, but the promise does not, and `Client.task` asks mirrors by itself.
 6. **The README and plan.md still say that each plan restarts the stations.**

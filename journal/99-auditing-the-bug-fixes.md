@@ -233,7 +233,7 @@ There was time for 86 of the 113 stories. Those left out are mostly about outage
 | C18 | 15 | 1,511 | the check's, in a record of `two-disks-of-three` from before its mend |
 | B10 | 19 | 4,045 | made up of those above |
 
-- **The heal of a fork ends a parcel that is on its way `unconfirmed`,** though carrier and chute are sound. It was corrected to `delivered` 3 s later, in both runs. [ledger.md](../docs/ledger.md#stations-that-were-written-off-and-return) says so, but bug 6 lists it only where a plan adds stations.
+- **The heal of a fork ends a parcel that is on its way `unconfirmed`,** though carrier and chute are sound. It was corrected to `delivered` 3 s later, in both runs. [ledger.md](3101-the-ledger-in-full.md#stations-that-were-written-off-and-return) says so, but bug 6 lists it only where a plan adds stations.
 - **A `bench` robot whose disk fills up after `Held`, and which is restarted 5 s later, leaves the task `unconfirmed`.** It repeated with the same seed. Bug 382 lists only a round trip, but this lasts for as long as the disk is full.
 - **B9 had no failure in 158,572 cases,** not even in `slow-disks`.
 - **`kills-in-confirming` is new.** The round trip takes under a millisecond, so the robot has usually answered before it is stopped. In a run with a second tap, each of the three `unconfirmed` had had its `Confirmed`, and the one loading that had none was called off, so that its task could be cancelled.

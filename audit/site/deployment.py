@@ -304,7 +304,7 @@ class Site:
         return self.work / node
 
     def install(self, node: str, plan: bool = True) -> None:
-        """Copies the node's files from the operator's folder, as docs/hardware.md says."""
+        """Copies the node's files from the operator's folder, as docs/install.md says."""
         home = self.home(node)
         home.mkdir(exist_ok=True)
         config = (self.folder / f"{node}.toml").read_text().replace("speed_m_s = 1.5", "speed_m_s = 3.0")

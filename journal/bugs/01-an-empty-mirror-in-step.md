@@ -10,7 +10,7 @@ The others still had its earlier incarnation in `Replication.joined`, and an idl
 
 ## Fix
 A greeting takes its sender out of `joined` (`Replication.doubt`). It is then sent the header, with the usual repeats, until it acknowledges in this generation.
-That tells it of the ledger, and until then `protection` is `degraded`. This is the first row of [the rule of witnesses](../../docs/ledger.md#witnesses).
+That tells it of the ledger, and until then `protection` is `degraded`. This is the first row of [the rule of witnesses](../3101-the-ledger-in-full.md#witnesses).
 
 ## Test
 `test_a_mirror_that_has_greeted_is_not_in_step_until_it_holds_the_ledger` in `tests/ledger/test_witnesses.py`, on two stations and on six.

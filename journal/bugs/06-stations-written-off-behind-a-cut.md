@@ -8,7 +8,7 @@ The rows were still on their disks, but a retired station is ignored.
 
 ## Fix
 A station that learns that it is retired sends its rows to each ledger's sequencer, until that has committed what it lacked (`induct/salvage.py`).
-Only a damaged ledger takes any, and only from a station that was written off. [The ledger](../../docs/ledger.md#stations-that-were-written-off-and-return) has the rules.
+Only a damaged ledger takes any, and only from a station that was written off. [The ledger](../3101-the-ledger-in-full.md#stations-that-were-written-off-and-return) has the rules.
 
 A task that was older than a pruned row looked like one that had been pruned. Now a retired station's ledger with a gap is never pruned.
 A ledger whose replicas were all written off had no sequencer. Now the station that the plan puts first forms a generation for it, as for any stranded ledger: with every station in service, and marked as `lost`.

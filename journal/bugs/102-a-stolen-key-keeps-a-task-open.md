@@ -14,7 +14,7 @@ So does one whose carrier has been missed for 104 minutes, whatever that station
 Three tests in `tests/net/test_stolen_keys.py`, from `test_a_robot_that_claims_to_wait_with_a_lost_parcel_does_not_keep_its_task_open` on. They fail without the fix.
 
 ## Cost
-Three bytes a task in an `Inquiry`. A stolen key can still put off the outcome of its own parcel, or of those at its own chute, up to [the bounds](../../docs/bounds.md#waits).
+Three bytes a task in an `Inquiry`. A stolen key can still put off the outcome of its own parcel, or of those at its own chute, up to [the bounds](../3102-every-bound.md#waits).
 
 ## What was tried and failed
 The first version also counted the time in which a lone station heard nobody. That gave up a parcel after nine minutes of a dead cable.

@@ -33,4 +33,4 @@ These are the outcomes on virtual time, with no load sensor. They were the same 
 `test_a_parcel_that_was_taken_by_hand_before_a_power_cut_is_not_delivered` now holds the second row.
 
 ## Why it stays
-The marked test and the one in which a person takes the parcel show the station the same: a passing, a robot that restarts, and a vehicle that can't say whether it finished. Only a load sensor or the chute's tells them apart, and each of [the three profiles](../../docs/transfers.md#three-profiles-of-hardware) has one. A vehicle that lists its finished picks might be helped, which has not been tried.
+The marked test and the one in which a person takes the parcel show the station the same: a passing, a robot that restarts, and a vehicle that can't say whether it finished. Only a load sensor or the chute's tells them apart, and each of [the three profiles](../../docs/transfers.md) has one. A vehicle that lists its finished picks might be helped, which has not been tried.

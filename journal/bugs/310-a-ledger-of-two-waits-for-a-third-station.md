@@ -8,10 +8,10 @@ The first two restarted, and an operator asked for the third to be retired. They
 The checker was wrong, and the wait is needed.
 
 The promises say that a ledger of three never answers wrongly with two lost disks, "even while a third is silent". The two stations hold and hear just what they would if their ledger had moved to all three, had saved a task, and
-their disks had then been restored from before that. To go on would give 404 for a saved task. So they [need every station in service](../../docs/ledger.md#quorums-never-shrink), and the checker knew that.
+their disks had then been restored from before that. To go on would give 404 for a saved task. So they [need every station in service](../3101-the-ledger-in-full.md#quorums-never-shrink), and the checker knew that.
 
 But the checker takes a retirement for granted 5 s after it was asked for, unless some ledger can't commit without that station. It looked only at ledgers that had been founded.
-The stations take a ledger that nobody knows of [to be where the plan puts it](../../docs/ledger.md#retirement), since they may have forgotten it. So they refused with 409, for the third station's own ledger, and it was never retired.
+The stations take a ledger that nobody knows of [to be where the plan puts it](../3101-the-ledger-in-full.md#retirement), since they may have forgotten it. So they refused with 409, for the third station's own ledger, and it was never retired.
 
 ## Fix
 The checker now counts a ledger that has not been founded too, on the stations that the last signed plan gives it (`checker/evidence/quorums.py`). The system is unchanged.

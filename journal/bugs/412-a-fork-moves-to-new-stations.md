@@ -9,7 +9,7 @@ The far generation has the later plan, and four members in service. So it can co
 
 ## Fix
 The far generation still wins, but the losing side's rows are no longer deleted. A replica sets them aside on its disk, in the commit that replaces them, and offers them until the sequencer has committed what it lacked (`induct/set_aside_rows.py`).
-It knows that side by the page of an abandonment that the winner lacks, or by a ballot that the winner's pages show to be a fork. [The ledger](../../docs/ledger.md#stations-that-were-written-off-and-return) has the rules.
+It knows that side by the page of an abandonment that the winner lacks, or by a ballot that the winner's pages show to be a fork. [The ledger](../3101-the-ledger-in-full.md#stations-that-were-written-off-and-return) has the rules.
 This also mends [443](443-write-offs-lift-an-old-disk.md) and [444](444-a-range-of-ballots-looks-like-a-write-off.md).
 
 ## Test

@@ -17,7 +17,7 @@ It takes a witness that was not restored. The operator is one, and `accept-loss`
 That would be a new step in the protocol, and was not built.
 
 ## Test
-`tests/ledger/test_undone_growth.py`, an expected failure at both sizes. [The runbook](../../docs/runbook.md#remove-or-move-a-node) says what to do.
+`tests/ledger/test_undone_growth.py`, an expected failure at both sizes. [The runbook](../../docs/changes.md#remove-or-move-a-node) says what to do.
 
 ## What was tried and failed
 No fix was tried, for the reason above.

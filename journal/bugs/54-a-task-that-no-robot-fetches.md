@@ -7,7 +7,7 @@ Fuzz seeds 31014909 and 31017434 left tasks open. In both, a robot is dead on th
 No timer ran for a parcel on the belt, and the belt was scanned only at a start and for a new parcel. A new parcel that the scan lacked was even taken for picked up.
 
 ## Fix
-Each parcel has a wait, which only a pickup ahead of it renews, and at its end the task is [`no_robot`](../../docs/tasks.md#a-parcel-that-no-robot-fetches). So it also covers a jammed belt, and a parcel that is always passed over.
+Each parcel has a wait, which only a pickup ahead of it renews, and at its end the task is [`no_robot`](../3101-the-ledger-in-full.md#a-parcel-that-no-robot-fetches). So it also covers a jammed belt, and a parcel that is always passed over.
 An emergency stop, or a robot in sight, counts towards a second and longer limit. After `give_up_s` the belt shows as a problem.
 The belt is scanned when an award is called off, and a parcel that a scan lacks is not offered.
 

@@ -19,7 +19,7 @@ Each running node has the same disk and plan file in both, and gets the same mes
 In the first history that has to be 404 or a new task, or a small site would never come back from a power cut. In the second that is wrong.
 
 Waiting for all eject stations, or for robots, only moves the case to where those are restored too, and lets any one dead node stop the site. Only something that was not restored can tell the histories apart:
-the newest `site.plan`, or clients whose [API tokens were changed](../../docs/runbook.md#change-the-keys) after the growth.
+the newest `site.plan`, or clients whose [API tokens were changed](../../docs/changes.md#change-the-keys) after the growth.
 
 ## Test
 `test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer` in `tests/site_plan/test_grown_sites.py`, which is expected to fail. The test before it fails without the 0.75 s.

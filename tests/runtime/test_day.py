@@ -27,8 +27,8 @@ KILLED, REVOKED = "induct-3", "robot-1"
 
 
 def follow(site, heading, **renamed):
-    """Runs the examples under one of the runbook's headings. The test stands in for systemd."""
-    page = (ROOT / "docs" / "runbook.md").read_text()
+    """Runs the examples under a heading of docs/changes.md. The test stands in for systemd."""
+    page = (ROOT / "docs" / "changes.md").read_text()
     section = re.search(rf"^#+ {heading}\n(.*?)(?=^#+ |\Z)", page, re.DOTALL | re.MULTILINE)[1]
     for name, other in renamed.items():
         section = section.replace(name.replace("_", "-"), other)

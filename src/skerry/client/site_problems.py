@@ -75,7 +75,7 @@ class Eject(Struct, frozen=True, kw_only=True):
 
 
 class Trouble(StrEnum):
-    """The kinds of problem, worst first. Each has a remedy in `alarms.py` and a row in docs/console.md."""
+    """The kinds of problem, worst first. Each has a remedy in `alarms.py`."""
 
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"

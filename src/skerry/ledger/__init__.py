@@ -14,5 +14,5 @@ replicas, each in one *incarnation* (from a start to the next crash), and an ini
 
 Every generation's initial state contains all that was ever committed in earlier ones. A write that it does
 not contain is gone for good, since the other replicas replace their rows when they install the generation.
-docs/ledger.md has the whole protocol, and tests/induct/generations.pml is a model of it.
+docs/ledger.md explains the protocol, and tests/induct/generations.pml is a model of it.
 """

@@ -95,7 +95,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
     eject: Mapping[str, Any] = {}
-    # A person's word that these robots are switched off, and that their vehicles can't move (docs/grants.md).
+    # A person's word that these robots are switched off and their vehicles can't move (docs/scanners.md).
     switched_off: tuple[str, ...] | UnsetType = UNSET
     places: Mapping[str, Area] | UnsetType = UNSET  # that can be paused, or to which robots can be sent
 

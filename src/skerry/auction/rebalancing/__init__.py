@@ -6,7 +6,7 @@ at each station (`marginal_value`). It goes where that is most, less the cost of
 to a charger if the charge is worth more (`charging`). Since each robot maximises what it adds to one common
 sum, every move raises that sum, and the fleet settles with nobody in charge. Stations advise robots of the
 chains of moves that none would begin alone (`adviser`). `reachability` and `stuck_docks` deal with stations
-that can't be heard, don't answer or load nothing. docs/rebalancing.md has a worked example.
+that can't be heard, don't answer or load nothing. docs/auction.md gives an overview.
 
 No promise rests on any of this: a wrong choice costs a drive.
 """
