@@ -1,4 +1,4 @@
-"""One vehicle that has only a scanner: how it drives its base, tick by tick. Journal entry 3107 has the rules.
+"""One vehicle that has only a scanner: how it drives its base, tick by tick. Journal 3107 has the rules.
 
 It drives by where it *believes* that it is. Its body is off that by its *error*, which drifts as it drives.
 In each tick every vehicle first looks and decides, and then all move, so none sees what another is about to
