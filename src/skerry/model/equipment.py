@@ -69,8 +69,8 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # must come from the vehicles' data sheets. Turn it on for any vehicle that can run down.
     battery: BatteryModel | None = None
     # With this, robots keep to lanes, queue and park, without which solid ones lock up within minutes
-    # (journal/140-each-robot-routes-itself.md). It is off for stand-ins, which have no bodies. Unset, it is
-    # left out of a plan's encoding.
+    # (journal/140-each-robot-routes-itself.md). It is off for stand-ins, which have no bodies. Turn it on for
+    # vehicles that share a floor. Unset, it is left out of a plan's encoding.
     traffic: TrafficSettings | UnsetType = UNSET
     # On a first-in, first-out belt only the parcel at the head can be loaded or diverted. Unset means "any".
     belt: Literal["any", "fifo"] | UnsetType = UNSET

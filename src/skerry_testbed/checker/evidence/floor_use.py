@@ -43,7 +43,7 @@ class Trail(NamedTuple):
         return list(zip(self.reached_s[chosen].tolist(), left_s[chosen].tolist(), strict=True))
 
 
-class Route(NamedTuple):
+class Drive(NamedTuple):
     """A stretch in which a vehicle had a route that ended on one cell."""
 
     start: float
@@ -93,7 +93,7 @@ class FloorUse:
             trails[robot] = Trail(self._cell[own], taken_s, reached_s, freed_s)
         return trails
 
-    def routes(self, robot: NodeId) -> list[Route]:
+    def routes(self, robot: NodeId) -> list[Drive]:
         return self._routes.get(robot, [])
 
     def holders(self, cells: Collection[Cell]) -> list[NodeId]:
@@ -155,12 +155,12 @@ def _blocked(rows: Rows) -> Iterator[tuple[Cell, float, float]]:
     yield from ((cell, t, math.inf) for cell, t in since.items())
 
 
-def _routes_of(rows: Rows) -> dict[NodeId, list[Route]]:
-    routes: dict[NodeId, list[Route]] = {}
+def _routes_of(rows: Rows) -> dict[NodeId, list[Drive]]:
+    routes: dict[NodeId, list[Drive]] = {}
     for t, change, robot, cell in rows.tolist():
         own = routes.setdefault(robot, [])
         if own and own[-1].end == math.inf:
             own[-1] = own[-1]._replace(end=t)
         if change == Change.BOUND:
-            own.append(Route(t, math.inf, cell))
+            own.append(Drive(t, math.inf, cell))
     return routes

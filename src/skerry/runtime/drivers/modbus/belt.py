@@ -47,7 +47,10 @@ class Where(IntEnum):
 
 
 class Settings(controller.Settings, frozen=True, kw_only=True):
-    head_scanner: bool = False  # of a first-in, first-out belt
+    # On, a first-in, first-out belt goes on by itself where a blind stand would stop and ask a person
+    # (journal/2140-a-blind-stand-stops.md). It is off because it needs a scanner at the belt's head. Turn it
+    # on if the controller reports what that scanner reads.
+    head_scanner: bool = False
 
 
 class ModbusBelt(controller.Controller):
