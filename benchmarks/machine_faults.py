@@ -28,7 +28,7 @@ _SHORTEST_SPLIT_S = 1.0
 
 def splits(history: History, outages: Outages) -> Iterator[Span]:
     since: dict[tuple[NodeId, NodeId], float] = {}
-    for apart in history.of(Apart):
+    for apart in (one for one in history.of(Apart) if one.missed_by):  # a floor machine has no nodes
         pair = apart.nodes[-1], apart.missed_by[-1]
         if apart.on:
             since[pair] = apart.t

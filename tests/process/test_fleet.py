@@ -56,13 +56,8 @@ def test_a_run_delivers_every_parcel_through_faults(tmp_path: Path, options: tup
     assert 0 < sample.private_mb <= sample.pss_mb
 
 
-def test_shared_air_runs_on_one_machine_and_is_refused_on_several(tmp_path: Path) -> None:
+def test_shared_air_carries_frames(tmp_path: Path) -> None:
     scenario = scenario_in(tmp_path, "duration_s = 6", LOAD + '[radio]\nmac = "csma"\n')
-    (key := tmp_path / "fleet.key").write_text("k" * 44)
-    several = ("--machines", loopback_hosts(2), "--place", 0, "--key-file", key)
-    with Command("run", scenario, tmp_path / "out", *several) as run:
-        assert run.finish() == 2
-    assert "shared air runs on one machine only" in run.output
     with Command("run", scenario, tmp_path / "out") as run:
         assert run.finish() == 0
     assert sum(traffic.frames_heard for traffic in read_history(run.out).of(events.Traffic))

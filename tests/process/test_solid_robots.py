@@ -8,7 +8,7 @@ from skerry.floors.floor import map_text
 from skerry_testbed.history import events, read_history
 from skerry_testbed.history.json_lines import hold_lines
 from skerry_testbed.history.pose_lines import pose_lines
-from tests.process.tiny_floor import Command, loopback_hosts
+from tests.process.tiny_floor import Command
 
 ROWS = ["..............", "......E.......", *[".............."] * 4, "......S.......", ".............."]
 SCENARIO = """
@@ -48,11 +48,3 @@ def test_a_vehicle_with_a_scanner_is_towed_comes_back_and_delivers(tmp_path: Pat
     assert (report["promises"][-1]["status"], report["promises"][-1]["not_judged"]) == ("kept", "")
     places = [(line["x"], line["y"]) for line in map(json.loads, pose_lines(read_history(run.out)))]
     assert min(dist(place, (6, 6)) for place in places) <= 0.021
-
-
-def test_they_are_refused_on_several_machines(tmp_path: Path) -> None:
-    (key := tmp_path / "fleet.key").write_text("k" * 44)
-    several = ("--machines", loopback_hosts(2), "--place", 0, "--key-file", key)
-    with Command("run", scenario_in(tmp_path), tmp_path / "out", *several) as run:
-        assert run.finish() == 2
-    assert "[traffic] runs on one machine only" in run.output

@@ -140,6 +140,7 @@ def _opening(folders: Sequence[Path]) -> list[events.Event]:
             if len(opening := [e for e in told if isinstance(e, events.Start | events.Setup)]) == 2:
                 return [
                     *opening,
+                    *(e for e in told if isinstance(e, events.Layout)),
                     *(e for e in told if isinstance(e, events.Note) and e.what == "plan_signed"),
                 ]
     return []
@@ -182,7 +183,7 @@ def _losses(incarnations: Sequence[_Incarnation], end_s: float) -> Iterator[even
 def _floor(incarnations: Sequence[_Incarnation]) -> Iterator[events.Event]:
     seconds: set[int] = set()
     for event in itertools.chain(*(incarnation.floor or () for incarnation in incarnations)):
-        if isinstance(event, events.Driven):
+        if isinstance(event, events.Driven | events.Holds | events.Poses | events.Battery | events.Charges):
             yield event
         elif isinstance(event, events.Positions) and int(event.t) not in seconds:
             seconds.add(int(event.t))

@@ -103,8 +103,9 @@ class LogReplicator:
         return [peer for peer in self._machines.peers if peer not in self._fresh()]
 
     def proposed_run(self) -> int:
-        """The run to join, or 0 while there is none."""
-        run_id = next((said.run_id for said in self._fresh().values() if said.run_id), 0)
+        """The run to join, or 0 while there is none. A floor machine rejoins none: its run has ended."""
+        named = (said.run_id for said in self._fresh().values() if said.run_id)
+        run_id = 0 if self._run_context.holds_floor else next(named, 0)
         if not run_id and self._machines.place == 0 and not self.unheard():
             return 1 + secrets.randbits(62)
         return run_id

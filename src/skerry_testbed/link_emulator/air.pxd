@@ -17,8 +17,10 @@ cdef class Air:
     cdef double _links_due_s, _delay_s
     cdef long long[::1] _phases_us, _numbers
     cdef list _offers, _frames
-    cdef long long _count, _frames_bytes, _deliveries
+    cdef long long _count, _frames_bytes, _deliveries, _until_us
+    cdef bint _frames_come_late
 
+    @cython.locals(sent_us=cython.longlong, phase_us=cython.longlong)
     cpdef offer(self, long long sender, bytes frame, double sent_s)
     @cython.locals(until_us=cython.longlong, phase_us=cython.longlong, ended=Transmission)
     cpdef carry(self, double until_s)

@@ -7,7 +7,8 @@ slots, so delays are as uniform as the scenario asks, and rounding adds nothing 
 
 On shared air the slots would do harm: they wake nodes together, so their answers would collide more often
 than they should. So each sender's frames contend for the air a random part of a slot late, and that *phase*
-is taken off again afterwards.
+is taken off again afterwards. On a floor machine, frames come over the network after the model has passed
+their time. That lateness is added to the phase, so it neither bunches them nor hides as delay.
 
 Every shard gets the same *batch*. It begins with numbers of eight bytes: how many numbers there are, and then
 for each frame its length, its number of hearers, and for each hearer `slot << RADIO_BITS | radio`. The frames
@@ -45,7 +46,7 @@ class Air:
         """`batches` has a ring for each shard."""
         fleet_setup = run_context.fleet_setup
         spec, radios = fleet_setup.scenario.radio, len(fleet_setup.radios)
-        mine = [fleet_setup.place[node] for node in run_context.bells]
+        mine = None if run_context.holds_floor else [fleet_setup.place[node] for node in run_context.bells]
         self._shared = SharedAir(spec, radios, Random()) if spec.mac == "csma" else None
         self._capped = None if self._shared else RadioModel(fleet_setup, Random(), mine)
         self._batches = batches
@@ -55,6 +56,7 @@ class Air:
         self._delay_s = spec.delay_ms / 1000
         self._rng = np.random.default_rng()
         self._phases_us = np.zeros(radios, np.int64).data
+        self._frames_come_late, self._until_us = run_context.holds_floor, 0
         self._offers: list[tuple[float, int, int, bytes]] = []
         self._numbers = array("q", [0]) * (_LONGEST_BATCH_BYTES // 8)
         self._frames: list[bytes] = []
@@ -83,15 +85,17 @@ class Air:
     def offer(self, sender: int, frame: bytes, sent_s: float) -> None:
         """In any order of time."""
         if self._shared is not None:
-            phase_us = self._phases_us[sender]
-            self._shared.offer(sender, len(frame), int(sent_s * 1e6) + phase_us, (frame, phase_us))
+            sent_us, phase_us = int(sent_s * 1e6), self._phases_us[sender]
+            if self._frames_come_late and sent_us < self._until_us:
+                phase_us += self._until_us - sent_us
+            self._shared.offer(sender, len(frame), sent_us + phase_us, (frame, phase_us))
         elif self._capped is not None and self._capped.reaches_any(sender):
             self._offers.append((sent_s, len(self._offers), sender, frame))
 
     def carry(self, until_s: float) -> None:
         """Decides as far as it can. No frame that was sent before `until_s` is still to be offered."""
         if self._shared is not None:
-            until_us = int(until_s * 1e6)
+            self._until_us = until_us = int(until_s * 1e6)
             while (ended := self._shared.next_ended(until_us)) is not None:
                 frame, phase_us = ended.frame
                 self._add(frame, (ended.end_us - phase_us) / 1e6, ended)

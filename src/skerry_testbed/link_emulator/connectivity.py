@@ -5,7 +5,8 @@ this machine, and posts them. If it is late, it goes on with the latest tick, an
 delay as lag. On a lone machine it also records the groups of the links that it has posted.
 
 On several machines, groups need every link of the floor, and only the first few machines, the *witnesses*,
-record them. They do that in a further process, `witness`, which skips no tick.
+record them. They do that in a further process, `witness`, which skips no tick. A floor machine has
+every link, and so does as a lone machine does.
 """
 
 import pickle
@@ -42,7 +43,7 @@ class _Tick(Struct):
 def link_processes(run_context: RunContext) -> dict[str, Callable[[socket.socket], None]]:
     """By their names. Each takes its end of a stream from the world server, and ends when that does."""
     processes: dict[str, Callable[[socket.socket], None]] = {"links": partial(_post_links, run_context)}
-    if run_context.machines.count > 1:
+    if not _has_every_link(run_context):
         processes["witness"] = partial(_witness, run_context)
     return processes
 
@@ -88,6 +89,10 @@ class ConnectivityMonitor:
                 time.sleep(0.01)
 
 
+def _has_every_link(run_context: RunContext) -> bool:
+    return run_context.machines.count == 1 or run_context.holds_floor
+
+
 def _ticks(sock: socket.socket) -> Iterator[list[_Tick]]:
     """Each time, all that have come."""
     stream, ticks = IpcStream[_Tick](sock, _Tick), list[_Tick]()
@@ -104,7 +109,7 @@ def _ticks(sock: socket.socket) -> Iterator[list[_Tick]]:
 
 def _post_links(run_context: RunContext, sock: socket.socket) -> None:
     links, shared_memory = Links(run_context.fleet_setup), run_context.shared_memory
-    alone, recorder = run_context.machines.count == 1, None
+    alone, recorder = _has_every_link(run_context), None
     mine = run_context.homes[: len(run_context.fleet_setup.radios)] == run_context.machines.place
     for *_, tick in _ticks(sock):
         mesh = links.mesh(pickle.loads(tick.layout), None if alone else mine)

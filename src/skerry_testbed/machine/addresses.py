@@ -6,6 +6,9 @@ Robots are dealt out in strips, by where they start: neighbours then tend to sha
 fewer machines to go to, until roaming mixes them. Stations are dealt out in turn instead. A station talks
 mostly to robots, which come from anywhere, so a region would save little; and this way a lost machine closes
 a station here and there rather than a whole region.
+
+Some scenarios need a *floor machine*, which decides all that happens on the floor and in the air. It is the
+first, and runs no nodes.
 """
 
 import hashlib
@@ -21,9 +24,11 @@ from numpy.typing import NDArray
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.runtime.drivers.udp_link import Address
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import Scenario
 
 MOST_MACHINES = 64
 DEFAULT_PORT = 7400
+FLOOR_MACHINE = 0
 _SHORTEST_KEY = 16
 
 
@@ -31,7 +36,7 @@ class Port(IntEnum):
     """Offsets from a machine's own port."""
 
     TRANSPORT = 0  # UDP
-    GOSSIP = 1  # UDP
+    GOSSIP = 1  # UDP; on a floor machine also TCP
     CONTROL = 2  # TCP
     STATIONS = 3  # and on, one for each of its stations: UDP for the wire, TCP for an induct station's API
 
@@ -87,13 +92,19 @@ class Machines:
         return self.key("token").hex()[:32]
 
 
+def needs_floor_machine(scenario: Scenario, machines: int) -> bool:
+    """Whether robots contend for something that their machines could not each decide for themselves."""
+    has_places = scenario.traffic or scenario.battery or scenario.stations.swap_s or scenario.chutes.holds
+    return machines > 1 and bool(has_places or scenario.radio.mac == "csma")
+
+
 def assign_machines(fleet_setup: FleetSetup, machines: int) -> NDArray[np.uint8]:
     """The machine of each node, by node index."""
-    robots = len(fleet_setup.robots)
+    robots, first = len(fleet_setup.robots), int(needs_floor_machine(fleet_setup.scenario, machines))
     homes = np.empty(len(fleet_setup.nodes), np.uint8)
     eastward = np.argsort(fleet_setup.floor.ground.points[0, fleet_setup.start_cells], kind="stable")
-    homes[eastward] = np.arange(robots) * machines // robots
-    homes[robots:] = np.arange(len(homes) - robots) % machines
+    homes[eastward] = first + np.arange(robots) * (machines - first) // robots
+    homes[robots:] = first + np.arange(len(homes) - robots) % (machines - first)
     return homes
 
 

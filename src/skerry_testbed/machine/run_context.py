@@ -19,7 +19,14 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
 from skerry_testbed.machine import run_folder
-from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
+from skerry_testbed.machine.addresses import (
+    FLOOR_MACHINE,
+    Machines,
+    Port,
+    assign_machines,
+    folder_of,
+    needs_floor_machine,
+)
 from skerry_testbed.machine.shared_memory import DispatcherLink, SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario_site import ScenarioSite
@@ -41,6 +48,9 @@ class RunContext:
         self.undo_logs = self.folder / "disks"
         self.shared_memory = SharedMemory(len(fleet_setup.nodes), len(fleet_setup.radios), machines.count)
 
+        self.has_floor_machine = needs_floor_machine(fleet_setup.scenario, machines.count)
+        self.holds_floor = self.has_floor_machine and machines.place == FLOOR_MACHINE
+        self.relays = self.has_floor_machine and not self.holds_floor  # its nodes' calls and frames
         self.homes = assign_machines(fleet_setup, machines.count)
         self.home: dict[NodeId, int] = dict(zip(fleet_setup.nodes, self.homes.tolist(), strict=True))
         self.mine = [node for node in fleet_setup.nodes if self.home[node] == machines.place]

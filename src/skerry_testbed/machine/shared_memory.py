@@ -74,8 +74,10 @@ class SharedMemory:
 
     def in_contact(self, me: int) -> list[int]:
         """The machines on this one's side of any partition, itself included, in order."""
-        since = time.monotonic() - CONTACT_S
-        return [machine for machine, at in enumerate(self.heard_at) if at > since or machine == me]
+        return [machine for machine in range(len(self.heard_at)) if self.hears(machine) or machine == me]
+
+    def hears(self, machine: int) -> bool:
+        return bool(self.heard_at[machine] > time.monotonic() - CONTACT_S)
 
     def true_clock(self) -> Callable[[], float]:
         return TrueClock(self.origin).now

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from skerry.http_server import BoundedConnection, new_app, problem, read_body
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
+from skerry_testbed.machine.addresses import FLOOR_MACHINE
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.process import world_rpc
 from skerry_testbed.world.load import Arrival, Load
@@ -80,6 +81,8 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
 
     @app.post("/v1/faults")
     async def inject_fault(request: Request) -> Response:
+        if run_context.relays:
+            raise BadInput(f"request: expected at machine {FLOOR_MACHINE}, which holds the floor")
         table = await _table(request)
         nodes = _nodes(run_context, table.pop("nodes", []))
         if nodes and table.get("kind") != "split":

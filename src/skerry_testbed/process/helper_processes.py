@@ -47,13 +47,13 @@ class Supervisor:
             self._start("dispatcher", "dispatcher", partial(dispatch, run_context), run_context.bell_fds)
         if not run_context.central or run_context.fleet_setup.scenario.scanner:
             self._start_emulator()
-        from skerry_testbed.process.world_server import WorldServer
+        from skerry_testbed.process.floor_machine import world_server_for
 
-        links = self._start_link_processes()
+        links = [] if run_context.relays else self._start_link_processes()
         theirs = [self._world_servers_end, *fork_servers.values(), *links]
 
         def serve_world() -> None:
-            WorldServer(run_context, load, self._world_servers_end, fork_servers, links).serve()
+            world_server_for(run_context, load, self._world_servers_end, fork_servers, links).serve()
 
         self._start(_WORLD_SERVER, "world", serve_world, [sock.fileno() for sock in theirs])
         for sock in theirs:
@@ -146,7 +146,10 @@ class Supervisor:
         return socks
 
     def _start_emulator(self) -> None:
+        from skerry_testbed.cluster.floor_air import floor_air_processes
         from skerry_testbed.link_emulator.processes import emulator_processes
 
-        for name, body in emulator_processes(self._run_context).items():
-            self._start(name, "emulator", body, self._run_context.bell_fds)
+        run_context = self._run_context
+        processes = floor_air_processes if run_context.has_floor_machine else emulator_processes
+        for name, body in processes(run_context).items():
+            self._start(name, "emulator", body, run_context.bell_fds)

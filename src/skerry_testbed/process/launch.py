@@ -32,25 +32,8 @@ def launch(
     fleet_setup = FleetSetup(scenario, scenario.read_floor())
     load = Load(fleet_setup)
     run_context = RunContext(fleet_setup, strategy, machines, out, endless=endless)
-    if machines.count > 1 and scenario.traffic:
-        raise BadInput(
-            "[traffic] runs on one machine only: robots that are neighbours on the floor would run on"
-            " different machines, which don't share who holds each cell. Use one machine, or `skerry sim`"
-        )
     if run_context.central and machines.count > 1:
         raise BadInput("--strategy central: a dispatcher that knows everything runs on one machine only")
-    if scenario.radio.mac == "csma" and machines.count > 1:
-        raise BadInput(
-            'radio.mac = "csma": senders give way to each other within microseconds, so shared air runs on '
-            'one machine only. Use one machine, `skerry sim`, or mac = "cap"'
-        )
-    if machines.count > 1 and (scenario.battery or scenario.stations.swap_s):
-        raise BadInput(
-            "[battery] and stations.swap_s run on one machine only:"
-            " the queue for a berth or a charger is not shared between machines"
-        )
-    if machines.count > 1 and scenario.chutes.holds:
-        raise BadInput("chutes.holds runs on one machine only: machines don't share a chute's level")
     if machines.count > 1 and scenario.stand:
         raise BadInput("[stand] runs on one machine only: machines don't agree at once on a stand's head")
     _clear_earlier_run(run_context)

@@ -14,6 +14,8 @@ from skerry.model.node_names import NodeId
 from skerry_testbed.machine.system_calls import receive_message
 from skerry_testbed.process.world_rpc import Call, Connect
 
+LATER = object()
+
 _CALLS_A_TURN = 16  # when a whole fleet asks for routes at once, the links must still be posted on time
 _CREDENTIALS = struct.Struct("iII")
 
@@ -22,7 +24,7 @@ _decode = msgspec.msgpack.Decoder(Call).decode
 
 
 class RpcServer:
-    """`serve` answers a call, or returns None if the caller expects no answer."""
+    """`serve` answers a call, or returns None if the caller expects no answer, or else `LATER`."""
 
     def __init__(
         self, address: str, serve: Callable[[NodeId, Call], object], on_hello: Callable[[NodeId], None]
@@ -40,6 +42,7 @@ class RpcServer:
         self._waiting: dict[NodeId, socket.socket] = {}
         self._listening: dict[NodeId, socket.socket] = {}
         self._unsent: dict[socket.socket, deque[bytes]] = {}
+        self._unanswered: deque[socket.socket] = deque()
 
     def fileno(self) -> int:
         return self._epoll.fileno()
@@ -74,6 +77,11 @@ class RpcServer:
     def tell(self, node: NodeId, message: object) -> None:
         if sock := self._listening.get(node):
             self._send(sock, _encode(message))
+
+    def answer_oldest(self, answer: object) -> None:
+        """Of the calls that were left for `LATER`. If the caller has ended, its successor gets nothing."""
+        if (sock := self._unanswered.popleft()).fileno() >= 0:
+            self._send(sock, _encode(answer))
 
     def _send(self, sock: socket.socket, message: bytes) -> None:
         """What a slow node has no room for is kept until it has. A message that can never fit is an error."""
@@ -122,7 +130,9 @@ class RpcServer:
             if call.listens:
                 self._waiting[call.node] = sock
                 self._on_hello(call.node)
-        elif (answer := self._serve(self._callers[fd], call)) is not None:
+        elif (answer := self._serve(self._callers[fd], call)) is LATER:
+            self._unanswered.append(sock)
+        elif answer is not None:
             self._send(sock, _encode(answer))
         return True
 

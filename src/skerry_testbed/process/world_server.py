@@ -2,7 +2,8 @@
 
 Whatever is decided here goes through `_publish`, and whatever any machine decided through `_learn`, so a lone
 machine and one of many differ only in whether there is a `ClusterMembership` to tell. A fact is on its way to
-other machines before the node that caused it has its answer.
+other machines before the node that caused it has its answer. `floor_machine` has the two kinds for runs
+in which one machine decides everything.
 """
 
 import math
@@ -38,6 +39,7 @@ from skerry_testbed.world.physical_events import (
     ParcelFact,
     Unloaded,
 )
+from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario_site import note_of_signing
 from skerry_testbed.world.solid_physics import physics_of
@@ -50,6 +52,11 @@ _RESTART_S = 5.0
 _WAKE_MARGIN_S = 0.1
 _CLIENT_EVENTS = (events.Submit, events.Ack, events.Refuse, events.OutcomeRead)
 _FOR_COORDINATOR = (*_CLIENT_EVENTS, Admitted, FaultChange, ShutdownStep)
+
+
+def station_of(fact: ParcelFact) -> NodeId:
+    """The one whose sensors can tell of it."""
+    return fact.at if isinstance(fact, Unloaded) else fact.label.induct
 
 
 class WorldServer:
@@ -73,11 +80,12 @@ class WorldServer:
         self._fork_servers = {
             name: IpcStream[ChildStopped](sock, ChildStopped) for name, sock in fork_servers.items()
         }
-        self._physics = physics_of(run_context.fleet_setup, self._decided, self._mine)
+        self._physics = self._new_physics()
         self._hardware = Hardware(self._physics)
         self._links = Links(run_context.fleet_setup, self._physics)
         self._fault_ownership = FaultOwnership(self._physics, load, self._claims, machines)
         self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
+        self._poll = select.poll()
         self._replaying = False
         self._affected: set[NodeId] = set()
         self._tick_s = self._fleet_status_s = 0.0
@@ -106,18 +114,16 @@ class WorldServer:
         """Until the coordinator goes."""
         self._boot()
         self._begin()
-        poll = select.poll()
         replicator = self._membership.replicator if self._membership else None
         sources = (self._rpc, self._coordinator, *self._fork_servers.values(), replicator)
         for source in filter(None, sources):
-            poll.register(source.fileno(), select.POLLIN)
+            self._poll.register(source.fileno(), select.POLLIN)
         while True:
-            ready = {fd for fd, _ in poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
+            ready = {fd for fd, _ in self._poll.poll(max(0.0, 1000 * (self._due_s - self._now())))}
             if self._membership:
                 has_news = self._membership.replicator.fileno() in ready
                 self._meet_other_machines(self._membership, has_news=has_news)
-            if self._rpc.fileno() in ready:
-                self._rpc.serve_ready()
+            self._serve_calls(ready)
             for fork_server in self._fork_servers.values():
                 for stopped in fork_server.drain() if fork_server.fileno() in ready else ():
                     self._on_stopped(stopped)
@@ -140,6 +146,9 @@ class WorldServer:
         return min(self._tick_s, reports_s, self._fault_ownership.next_s, heartbeat_s)
 
     # Starting.
+
+    def _new_physics(self) -> Physics:
+        return physics_of(self._run_context.fleet_setup, self._decided, self._mine)
 
     def _boot(self) -> None:
         deadline = time.monotonic() + _BOOT_S
@@ -183,17 +192,20 @@ class WorldServer:
 
     def _on_hello(self, node: NodeId) -> None:
         may_start = self._shared_memory.serving[0] and self._fault_injector.runs(node)
-        released = may_start and self._rpc.release(node)
-        if released and kind_of(node) is Kind.ROBOT:
+        if may_start and self._rpc.release(node):
+            self._greet(node)
+
+    def _greet(self, node: NodeId) -> None:
+        if kind_of(node) is Kind.ROBOT:
             now = self._now()
-            self._rpc.tell(node, self._hardware.report(node, self._physics.state(node, now), now))
+            self._tell(node, self._hardware.report(node, self._physics.state(node, now), now))
 
     # What happens.
 
     def _decided(self, fact: Fact) -> None:
         if isinstance(fact, ChuteChanged):
             self._shared_memory.chute_full[self._run_context.fleet_setup.place[fact.eject]] = fact.full
-            self._rpc.tell(fact.eject, b"")  # an empty dock message, so that the station steps
+            self._tell(fact.eject, b"")  # an empty dock message, so that the station steps
         # A replay makes the physics decide again what the event log already holds.
         if not self._replaying:
             self._links.apply(fact)
@@ -214,8 +226,7 @@ class WorldServer:
     def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
         if isinstance(entry, ParcelFact):  # see `SensorReadings`
-            station = entry.at if isinstance(entry, Unloaded) else entry.label.induct
-            self._shared_memory.parcel_changes[self._run_context.fleet_setup.place[station]] += 1
+            self._shared_memory.parcel_changes[self._run_context.fleet_setup.place[station_of(entry)]] += 1
         if isinstance(entry, _FOR_COORDINATOR) or (self._hardware.stands and isinstance(entry, ParcelFact)):
             self._coordinator.queue(world_rpc.Logged(pack(entry)))
 
@@ -241,7 +252,7 @@ class WorldServer:
         self._report(now)
         if now >= self._tick_s:
             self._tick_s = now - now % TICK_S + TICK_S
-            self._connectivity.tick(now, self._rank)
+            self._tick(now)
             self._coordinator.flush()
             for fork_server in self._fork_servers.values():
                 fork_server.flush()
@@ -256,9 +267,12 @@ class WorldServer:
         if self._membership:
             self._membership.push_urgent()
 
+    def _tick(self, now: float) -> None:
+        self._connectivity.tick(now, self._rank)
+
     def _report(self, now: float) -> None:
         for robot, report in self._hardware.reports(now):
-            self._rpc.tell(robot, report)
+            self._tell(robot, report)
 
     def _enforce(self, now: float) -> None:
         affected, self._affected = sorted(self._affected), set()
@@ -281,12 +295,17 @@ class WorldServer:
         if (now := self._now()) >= membership.heartbeat_due_s:
             for change in membership.absences(now):
                 self._apply(change)
-                self._writer.write(events.Apart(change.nodes, change.on))
+                if change.nodes:
+                    self._writer.write(events.Apart(change.nodes, change.on))
             if (error_s := membership.heartbeat(now, self._shared_memory.groups[0])) is not None:
                 self._writer.write(events.Clock(0.0, error_s))
         membership.replicator.pass_on_docked()
 
     # Calls from nodes, fork servers and the coordinator.
+
+    def _serve_calls(self, ready: set[int]) -> None:
+        if self._rpc.fileno() in ready:
+            self._rpc.serve_ready()
 
     def _serve(self, node: NodeId, call: world_rpc.Call) -> object:
         physics, now = self._physics, self._now()
@@ -296,10 +315,7 @@ class WorldServer:
                 # As on a site, the interlock's signals reach a vehicle wherever it is.
                 reaches = call.message.startswith(MARK) or physics.docked(min(node, to), max(node, to), now)
                 if reaches and physics.active_faults.running(to):
-                    if self._membership and to not in self._mine:
-                        self._membership.replicator.dock(to, call.message)
-                    else:
-                        self._pass_docked(to, call.message)
+                    self._send_docked(to, call.message)
             case Pursue():
                 self._hardware.pursue(node, call.aim, now, call.order)
             case world_rpc.NameTask():
@@ -311,11 +327,20 @@ class WorldServer:
             self._membership.push_urgent()
         return answer
 
+    def _send_docked(self, to: NodeId, message: bytes) -> None:
+        if self._membership and to not in self._mine:
+            self._membership.replicator.dock(to, message)
+        else:
+            self._pass_docked(to, message)
+
     def _pass_docked(self, to: NodeId, message: bytes) -> None:
         # A robot must learn what its vehicle did before any dock message about that can arrive.
         self._report(self._now())
         if self._physics.active_faults.running(to):
-            self._rpc.tell(to, message)
+            self._tell(to, message)
+
+    def _tell(self, node: NodeId, message: object) -> None:
+        self._rpc.tell(node, message)
 
     @property
     def _rank(self) -> int:

@@ -1,4 +1,4 @@
-"""What all floors with solid robots have in common. They need all robots on one machine.
+"""What all floors with solid robots have in common. One `Physics` must have all the robots.
 
 Berths and chargers are cells, so standing on the cell is all that there is to having one. `Towing` takes
 away a robot that can't drive. Parcels, lifts, faults and batteries are as in `Physics`.

@@ -11,7 +11,7 @@ stops.
 Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap
 time, those in the dock are the ones being served and, while berths remain, those that came first. With a swap
 time, `Berths` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth
-until it runs again or is pushed clear. Swap times and batteries need all robots on one machine.
+until it runs again or is pushed clear. Swap times and batteries need all robots in one `Physics`.
 
 That is so for robots that pass through each other. `bay_physics` has the other kinds.
 

@@ -138,8 +138,8 @@ class RadioSpec(_Table, frozen=True):
     mtu: Annotated[int, Meta(ge=128, le=60_000)] = 1200
     kbit_s: Positive = 6000
     # "csma" makes frames collide, and loses at most 7% more of them than ns-3 (journal/27-shared-air.md). It
-    # is off because it runs in one process, and so not on several machines. Turn it on to judge a protocol on
-    # a real radio, as the real-* scenarios do.
+    # is off because it runs in one process, which limits the size of a fleet. Turn it on to judge a protocol
+    # on a real radio, as the real-* scenarios do.
     mac: Literal["cap", "csma"] = "cap"
     eject_radios: bool = False  # as in a site's plan; they serve only vehicles with scanners
 
