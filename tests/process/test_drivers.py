@@ -8,7 +8,7 @@ from skerry.transfer.hardware import Pose
 from skerry_testbed.machine.child_process import Orphaned
 from skerry_testbed.process.emulated_drivers import SensorReadings, WorldClient
 from skerry_testbed.process.world_rpc import DockSend
-from skerry_testbed.process.world_rpc_server import RpcServer
+from skerry_testbed.process.world_rpc_server import LATER, RpcServer
 from skerry_testbed.world.hardware import (
     Answer,
     CloseGate,
@@ -99,3 +99,18 @@ def test_a_message_that_can_never_be_sent_is_an_error(tmp_path: Path) -> None:
         server.tell(0, bytes(64 << 20))
     with pytest.raises(OSError, match="too long"):
         world_client.tell(DockSend(1, bytes(64 << 20)))
+
+
+def test_a_late_answer_goes_to_no_later_incarnation_of_its_caller(tmp_path: Path) -> None:
+    run_context, served = run_context_in(tmp_path), []
+    server = RpcServer(run_context.world_server_address, lambda _, call: served.append(call) or LATER, print)
+    WorldClient(run_context, 0, listens=False).tell(IsClear())
+    for _ in range(4):
+        server.serve_ready()
+    (successor := WorldClient(run_context, 0, listens=False)).tell(Scan())
+    for _ in range(3):
+        server.serve_ready()
+    assert served == [IsClear(), Scan()]
+    server.answer_oldest(Answer(yes=True))
+    server.answer_oldest(Answer(labels=[]))
+    assert successor.wait() == msgspec.msgpack.encode(Answer(labels=[]))
