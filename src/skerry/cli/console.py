@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.site_status import collect_garbage_seldom
+from skerry.cli.collector import collect_garbage_seldom
 from skerry.console.server import run
 from skerry.console.site_server import site_application
 from skerry.model.errors import as_bad_input

@@ -1,12 +1,12 @@
 """What `skerry status` says of a whole hub: each induct station, the fleet in one line, and what is wrong."""
 
-import gc
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 
+from skerry.cli.collector import collect_garbage_seldom
 from skerry.client import Alarm, Client, HubStatus, Reply, Robot, Station
 from skerry.client.alarms import some_of
 from skerry.client.site_problems import Trouble, duration_in_words, undated_in_words, wait_in_words
@@ -15,12 +15,6 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
 
 _LISTED = 10  # alarms of one kind, and chutes or destinations
-_OBJECTS_A_COLLECTION = 100_000
-
-
-def collect_garbage_seldom() -> None:
-    """At Python's 700 objects, the collector keeps going through a large site's robots and tasks."""
-    gc.set_threshold(_OBJECTS_A_COLLECTION)
 
 
 def read_hub(client: Client, induct: str | None) -> Reply:
