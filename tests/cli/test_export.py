@@ -1,20 +1,11 @@
 """`skerry export` on the disks that earlier releases stored, and `skerry retire` on a running site."""
 
 import json
-import tarfile
-from pathlib import Path
 
 import pytest
 
+from tests.migration.stored_sites.unpack import stored_site
 from tests.runtime.bench import Bench, eventually, running, skerry
-
-STORED = Path(__file__).parents[1] / "migration" / "stored_sites"
-
-
-def stored_site(version, into):
-    with tarfile.open(STORED / f"{version}.tar.xz") as archive:
-        archive.extractall(into, filter="data")
-    return into / "site"
 
 
 def exported(disk):

@@ -2,13 +2,12 @@
 
 import json
 import re
-import tarfile
-from pathlib import Path
 
 import pytest
 
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.formats import FORMAT
+from tests.migration.stored_sites.unpack import stored_site
 from tests.runtime.bench import Bench, eventually, own_address, running, skerry
 
 CHANGED_BY_A_DELIVERY = ("state", "robot", "last_seen", "picked_up_at", "ended_at", "overdue")
@@ -18,9 +17,7 @@ class StoredSite(Bench):
     """It gets other ports, so that two runs of this test don't meet. Its disks keep the plan they had."""
 
     def __init__(self, version, into):
-        with tarfile.open(Path(__file__).with_name("stored_sites") / f"{version}.tar.xz") as archive:
-            archive.extractall(into, filter="data")
-        folder, (_, base) = SiteFolder(into / "site"), own_address()
+        folder, (_, base) = SiteFolder(stored_site(version, into)), own_address()
         text = re.sub(r':74(\d\d)"', lambda port: f':{base + int(port[1])}"', folder.draft_file.read_text())
         folder.draft_file.write_text(text)
         applied = skerry("plan", "apply", "--yes", "--accept", "site-stopped", "--site", folder.path)

@@ -1,7 +1,6 @@
 """`skerry upgrade` gives no advice on what it has not seen."""
 
 import json
-import tarfile
 
 import pytest
 
@@ -12,7 +11,8 @@ from skerry.model.errors import BadInput
 from skerry.model.formats import PROTOCOL_LEVEL
 from skerry.model.node_names import Kind, name_of
 from skerry.site_plan.transfer import PlanStamp
-from tests.runtime.bench import ROOT, bench, skerry
+from tests.migration.stored_sites.unpack import stored_site
+from tests.runtime.bench import bench, skerry
 from tests.site_plan.sites import FIRST
 
 STAMPS = {
@@ -28,8 +28,7 @@ def unheard(*, silent):
 
 def test_no_restart_is_advised_on_a_site_of_an_earlier_format(tmp_path):
     """A restarted node could not talk to the others."""
-    with tarfile.open(ROOT / "tests/migration/stored_sites/0.4.0.tar.xz") as stored:
-        stored.extractall(tmp_path, filter="data")
+    stored_site("0.4.0", tmp_path)
     (plan,) = tmp_path.rglob("site.plan")
     done = skerry("upgrade", "--site", plan.parent)
     assert done.returncode == 2 and "Stop every node" in done.stderr
