@@ -39,13 +39,20 @@ test-full: compile
 # No test here may have a limit in real time, since it can wait long for a core.
 VIRTUAL_TIME := $(addprefix tests/,auction baselines checker eject fuzz grants induct ledger net pilot robot sim \
 	site_plan test_compiled.py traffic transfer vehicles/test_shared_floor.py world)
-REAL_TIME := $(addprefix --ignore=,$(VIRTUAL_TIME))
+# The full tests here run large fleets, compile, or have limits in real time.
+DEMANDING := $(addprefix tests/,cli/test_installing.py dashboard drivers/test_whole_hall.py process \
+	runtime/test_day.py vehicles/test_shared_site.py)
+without = $(addprefix --ignore=,$(1))
+with_own_cores = --own-cores -n $$((($$(nproc) + $(1) - 1) / $(1)))
 RESULTS := runs/tests
 
-# Small sites share the machine. Then each full test has eight cores to itself.
+# The ordinary tests share the machine. Then each full test has four cores to itself, or eight if it is demanding.
 test-real-time: $(READY)
-	$(PYTEST) -n $(WORKERS) --longest-first -m "not full and not plain_python" $(REAL_TIME) --junitxml=$(RESULTS)/small.xml
-	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m "full and not alone" $(REAL_TIME) --junitxml=$(RESULTS)/full.xml
+	$(PYTEST) -n $(WORKERS) --longest-first -m "not full and not plain_python" \
+		$(call without,$(VIRTUAL_TIME)) --junitxml=$(RESULTS)/ordinary.xml
+	$(PYTEST) $(call with_own_cores,4) --longest-first -m "full and not alone" \
+		$(call without,$(VIRTUAL_TIME) $(DEMANDING)) --junitxml=$(RESULTS)/full.xml
+	$(PYTEST) $(call with_own_cores,8) -m "full and not alone" $(DEMANDING) --junitxml=$(RESULTS)/demanding.xml
 	$(PYTEST) -n 1 -m alone tests/process
 
 test-virtual-time: $(READY)
