@@ -8,6 +8,7 @@ last heard from the other machine. Other frames wait for one of those, or for th
 The datagrams also tell machines whether they are in contact, and how their clocks differ. Each says when it
 left, and the shortest time that one in the other direction has lately seemed to take. The two shortest times
 add up to a round trip, and half their difference is the clocks' offset, to within half that round trip.
+A backlog lengthens only one direction, so an earlier measurement is kept for as long as it is the better one.
 """
 
 import math
@@ -26,6 +27,7 @@ _HEAD = struct.Struct("<ddQ??")  # sent at; shortest seeming trip to us; run; we
 _SENT = struct.Struct("<HHd")  # before each frame: its sender's place, its length, and when it was sent
 _RECORDS_BYTES = PAYLOAD_BYTES - _HEAD.size
 _WINDOW_S = 2.0
+_DRIFT = 0.000_2  # between two machines' clocks, at most
 
 
 class _Peer:
@@ -35,6 +37,7 @@ class _Peer:
         self.digest = 0  # of a frame in its latest datagram
         self.send_at = self.heard_at = self._window_at = -math.inf
         self._trips_s = [math.inf, math.inf]
+        self.offset_s, self.error_s, self.measured_at = 0.0, math.inf, 0.0
 
     @property
     def trip_s(self) -> float:
@@ -49,6 +52,14 @@ class _Peer:
         self.heard_at = now
         if trip_s < self._trips_s[0]:
             self._trips_s[0] = trip_s
+
+    def measure(self, their_trip_s: float, now: float) -> None:
+        """A measurement that contradicts the one that is kept shows that a clock has changed."""
+        offset_s, error_s = (self.trip_s - their_trip_s) / 2, abs(self.trip_s + their_trip_s) / 2
+        self.error_s += _DRIFT * (now - self.measured_at)
+        self.measured_at = now
+        if error_s <= self.error_s or abs(offset_s - self.offset_s) > error_s + self.error_s:
+            self.offset_s, self.error_s = offset_s, error_s
 
 
 class RadioForwarder:
@@ -90,9 +101,11 @@ class RadioForwarder:
             sent_at, their_trip_s, run_id, serves, hears_us = _HEAD.unpack_from(payload)
             peer, now = self._peers[machine], time.monotonic()
             peer.hear(now - sent_at, now)
-            if hears_us and (round_trip_s := (trip_s := peer.trip_s) + their_trip_s) < CONTACT_S:
-                shared_memory.offset_s[machine] = (trip_s - their_trip_s) / 2
-                shared_memory.error_s[machine] = abs(round_trip_s) / 2
+            if hears_us and peer.trip_s + their_trip_s < CONTACT_S:
+                if now >= peer.measured_at + KEEPALIVE_S:
+                    peer.measure(their_trip_s, now)
+                    shared_memory.offset_s[machine] = peer.offset_s
+                    shared_memory.error_s[machine] = peer.error_s
                 if serves and run_id == shared_memory.run_id[0]:
                     shared_memory.heard_at[machine] = now
                     if heard := _frames_in(payload):
