@@ -17,6 +17,7 @@ from skerry.model.equipment import MOST_LOAD_POSITIONS
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.net.dock import UNLOADING_TURN_S
 
 # A robot states its speed, and either extreme makes a trip endless.
@@ -29,6 +30,8 @@ _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 _BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
 _PERIODS = 4  # of the slowest light, since a carrier may miss some greens
+# Where no station hears it, a vehicle with a scanner crawls after a restart, and so do those behind it.
+_CRAWL_M, _LONGEST_CRAWL_S = 100.0, 900.0
 
 _COMPANIONS_MAX = MOST_LOAD_POSITIONS - 1
 
@@ -48,6 +51,9 @@ class TripAllowances:
         if context.equipment.is_solid:
             period_s = passages_of(context.floor, context.equipment).longest_period_s(context.handling_s)
             self._at_lights_s = _PERIODS * period_s
+        self._crawl_s = 0.0
+        if context.equipment.scanner:
+            self._crawl_s = min(_CRAWL_M / SafeSpeeds.of(context.equipment).crawl_m_s, _LONGEST_CRAWL_S)
 
     def first_timer(self, row: Row, companions: Sequence[Row], now: float) -> CarrierTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
@@ -178,7 +184,7 @@ class TripAllowances:
         if self._context.equipment.is_solid:
             trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
             pace = usual_pace(self._context.equipment, self._context.floor.cell_m, 0.0)
-            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s)
+            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s) + self._crawl_s
         overdue_s = trip_s + config.overdue_s
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)

@@ -3,7 +3,7 @@
     limits      how fast a vehicle may drive each part of a step, so that no two can touch
     base        the part of the way that has been released, and the orders that say so
     intents     what a vehicle's beacon says, and what the beacons of others mean for it
-    clearance   on tracks, the cells on which a vehicle bars a step, and whether two can both get on
+    clearance   on tracks, the cells on which a vehicle bars a step, and whether several can all get on
     right_of_way  on tracks, whether the next step would lock it with another
     passages    gets leave to omit a creep, from the plan or from a crossing's owner
     standstills what to do when the vehicle is barred, or stands between two cells

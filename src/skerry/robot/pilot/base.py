@@ -178,6 +178,17 @@ class Base:
         self._end = end = middle + rect(_JUST_ON_M, phase(self._end - middle))
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
 
+    def add_straight_on(self) -> bool:
+        """Has the vehicle creep onto the first cell of its way, if aiming at the middle would take a turn and
+        driving straight on ends near enough. Another may stand so close behind it that it can't turn."""
+        facing = rect(1, self._heading)
+        run = (self.limits.middle(self.way[0]) - self._end) / facing
+        if run.real < LEAST_M or abs(run.imag) > _JUST_ON_M or not self._swings_too_far(phase(run), 0.0):
+            return False
+        self._end = end = self._end + run.real * facing
+        self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
+        return True
+
     def send(self) -> None:
         """Makes `order` of the points that have been added."""
         order, goal = self.order, self.way[-1] if len(self.way) > self.steps + 1 else None

@@ -43,6 +43,9 @@ class Intent(NamedTuple):
         """As in `clearance.py`."""
         return (*self.stops_on, *self.next_cells)
 
+    def has_stood_since(self, at: float) -> bool:
+        return self.stands_since is not None and self.stands_since <= at
+
     @property
     def stops_on(self) -> Sequence[Cell]:
         return self.base[-1:] if self.stands_since is None else self.base

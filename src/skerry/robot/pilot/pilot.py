@@ -1,10 +1,10 @@
 """Decides when to release the next cell of a route, and says what the navigator and other robots are told.
 
 A cell is released just in time to keep the vehicle from braking, unless a beacon shows it held or due
-earlier to another. On tracks, `right_of_way` has to allow it as well.
+earlier to another. On tracks, `right_of_way` has to allow it as well. Its rules err on the side of waiting,
+and can keep a ring of vehicles waiting for good. So one that has waited for long *dares* to go on.
 """
 
-from itertools import pairwise
 from math import inf
 
 from skerry.floors.floor import Cell
@@ -29,6 +29,9 @@ _ASKS_S = 0.9  # before a release is due, it asks for the grant
 _DEFERS_S = 2.0  # at most, to one that is due earlier at a free cell, and doesn't take it
 _DEFERS_ON_TRACKS_S = 4.0  # the other may still wait for the vehicle ahead, which this one may follow
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
+_DARES_AFTER_S = 15.0, 30.0  # of waiting on tracks. It then leaves those that stay to its scanner
+_DARES_FOR_S = 8.0  # after that wait has ended
+_STAYS_S = 10.0  # a vehicle that has stood for so long stays
 _SIGHT_STEPS = 3  # along the route, beyond the base
 
 
@@ -47,6 +50,7 @@ class Pilot:
         self._spoke_of: tuple[object, ...] = ()
         self._wanted: tuple[Cell, Cell] | None = None  # the step that is due, and not yet released
         self._needs_since = self._free_since = inf  # that step
+        self._dares_after_s, self._dares_until = inf, -inf
         self._is_free = False  # it waits for nothing but a grant
 
     @property
@@ -190,7 +194,11 @@ class Pilot:
         base, now, neighbours, passages = self._base, self._alarm.now, self._neighbours, self._passages
         if self._wanted != (origin, cell):
             self._wanted, self._needs_since, self._free_since = (origin, cell), now, inf
+            if base.limits.floor.tracks:
+                self._dares_after_s = self._context.random.uniform(*_DARES_AFTER_S)
         self._is_free = False
+        if now > self._needs_since + self._dares_after_s:
+            self._dares_until = now + _DARES_FOR_S
         if self._standstills.yields(cell):
             return False
         follows = base.limits.speeds.scanner.warning_field  # or else a slow one ahead would stop it hard
@@ -221,8 +229,10 @@ class Pilot:
             return None
         clearance = clearance_of(base.limits)
         path = clearance.way_on(base.way[base.steps :], 1 + MOST_NEXT)
-        near = {cell for step in pairwise(path) for cell in clearance.barring(*step)}
-        others = self._neighbours.around(near, self._alarm.now)
+        near = {cell for cells in clearance.along(path) for cell in cells}
+        others = self._neighbours.around(near, now := self._alarm.now)
+        if now < self._dares_until:
+            others = [one for one in others if not one[1].has_stood_since(now - _STAYS_S)]
         return RightOfWay(clearance, self._context.me, path, others) if others else None
 
     def _is_in_the_way(self, cell: Cell, progress: Progress) -> bool:
@@ -240,7 +250,7 @@ class Pilot:
             *base.way[1 : base.steps + 1 + _SIGHT_STEPS],
         ]
         seen = self._neighbours.standing_on([one for one in near if 0 <= one != cell], now)
-        if not base.steps and now > self._needs_since + _KEPT_WAITING_S:
+        if not base.steps and now > self._needs_since + _KEPT_WAITING_S and self._free_since == inf:
             seen += base.way[1:2]
         seen += self._standstills.barred_before
         return tuple(sorted(set(seen))) if seen else ()

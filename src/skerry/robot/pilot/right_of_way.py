@@ -1,7 +1,7 @@
 """On tracks: whether a vehicle may release its next step, given the paths in its neighbours' beacons.
 
 A grid has room to wait on every cell. On tracks a vehicle that waits can bar the very one that it waits for.
-So it takes no step after which it and another would be *locked*: neither could get to the end of its path.
+So it takes no step after which some vehicles would be *locked*: they could not get to their paths' ends.
 """
 
 from collections.abc import Sequence
@@ -29,13 +29,17 @@ class RightOfWay:
 
     def must_wait(self, *, follows: bool) -> bool:
         """One that `follows` doesn't wait for a vehicle that has been told to drive on ahead of it."""
-        return any(self._waits_for(intent, follows=follows) for _, intent in self._others)
+        if any(self._waits_for(intent, follows=follows) for _, intent in self._others):
+            return True
+        are_locked, paths = self._clearance.are_locked, [intent.path for _, intent in self._others]
+        return len(paths) > 1 and are_locked(self._path[1:], *paths) and not are_locked(self._path, *paths)
 
     def must_defer(self, due: float) -> bool:
-        """Whether it would have to wait for another, once that has released the cells due earlier."""
+        """Whether it would have to wait for another, once that has released the cells due earlier. It
+        defers to none whose path it bars, since that one is waiting for it."""
         for sender, intent in self._others:
             count = sum((at, sender) < (due, self._me) for at in intent.due)
-            if count and not self._clearance.bars(self._path[0], intent.path[: count + 1]):
+            if count and not self._clearance.bars(self._path[0], intent.path):
                 later = Intent([*intent.base, *intent.next_cells[:count]], None, intent.next_cells[count:])
                 if self._waits_for(later, follows=True):
                     return True

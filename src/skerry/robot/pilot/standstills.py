@@ -5,7 +5,7 @@ which also takes its nose out of a lane that it was crossing. Its waits are draw
 vehicles don't mirror each other for ever.
 
 On tracks, two that hear nothing of each other may back onto cells on which they still bar each other. So one
-that has to back up *again* goes on until it bars no other track, and waits for longer each time.
+that has to back up *again* goes on while it bars another track, further each time, and waits for longer.
 """
 
 from math import inf
@@ -48,6 +48,7 @@ class Standstills:
         self._closes_up = False  # once the vehicle has cancelled its order
         self._patience = 1.0
         self._repeats, self._backed_at = 0, -inf  # of backing up, on tracks
+        self._cells_back = 0  # at most, that it has yet to back up by
 
     def on_progress(self, before: Progress | None, progress: Progress) -> None:
         now = self._alarm.now
@@ -126,12 +127,15 @@ class Standstills:
             base.way, self._closes_up = base.onward_from(ahead), False
             base.add_closing_up()
         else:
-            base.way = [behind, *base.onward_from(ahead)]
-            self._passages.release()
+            base.way = base.onward_from(ahead)
+            if not base.add_straight_on():
+                base.way = [behind, *base.way]
+                self._passages.release()
 
     def _further_back(self, cell: Cell, progress: Progress) -> Cell | None:
         """For a vehicle that has backed onto this cell, and is to go on."""
-        goes_on = self.backs and self._repeats and clearance_of(self._base.limits).is_tight(cell)
+        goes_on = self.backs and self._cells_back > 0 and clearance_of(self._base.limits).is_tight(cell)
+        self._cells_back -= 1
         return self._base.cell_behind(cell, progress) if goes_on else None
 
     def _let_the_other_go(self, cell: Cell) -> None:
@@ -187,4 +191,5 @@ class Standstills:
         self.backs, self.barred_before = True, {cell: self._alarm.now}
         is_again = self._base.limits.floor.tracks and self._alarm.now < self._backed_at + _AGAIN_WITHIN_S
         self._repeats, self._backed_at = self._repeats + 1 if is_again else 0, self._alarm.now
+        self._cells_back = self._repeats
         self._context.recorder.count("robot_backed_up")

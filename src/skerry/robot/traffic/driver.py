@@ -34,6 +34,7 @@ _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
 _SHUT_IN_S = 30.0  # of getting nowhere, after which any robot may leave a jam against a lane
 _SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
+_A_JUNCTION_S = 18.0  # what vehicles with scanners need to take turns at a junction of tracks
 _ALONE_AFTER_S = 120.0
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
@@ -132,7 +133,8 @@ class Driver:
         if not self.road_map.is_blind and self.state.speed_m_s >= _SLOW_M_S:
             return since
         held_up_at = min((at for at in self._stopped_at.values() if at >= since), default=inf)
-        return max(since, min(held_up_at - _USUAL_DRIVE_S, since + _SLOWEST_DRIVE_S))
+        since = max(since, min(held_up_at - _USUAL_DRIVE_S, since + _SLOWEST_DRIVE_S))
+        return since + _A_JUNCTION_S if self.road_map.is_blind and self.road_map.floor.tracks else since
 
     @property
     def at(self) -> int:
