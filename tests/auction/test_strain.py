@@ -1,6 +1,7 @@
 """A node whose alarms ring late says less, so that a fleet which is short of processors can catch up."""
 
 from collections import Counter
+from math import inf
 
 from skerry.auction.gossip.strain import Strain
 from tests.auction.rig import INDUCT, TICK_S, Rig
@@ -20,6 +21,16 @@ def test_a_pause_causes_no_strain() -> None:
         assert strain.late_s == 0
 
 
+def test_a_burst_that_makes_alarms_late_for_a_second_and_a_half_is_not_slowed() -> None:
+    strain = Strain()
+    now = ring(strain, 0.0, [0.001] * 20)
+    for _ in range(10):
+        now = ring(strain, now, [0.1], gap_s=0.05)
+        assert strain.late_s == 0
+    ring(strain, now, [0.1] * 10, gap_s=0.05)
+    assert strain.late_s > 0.03
+
+
 def test_strain_lasts_as_long_as_alarms_are_late_though_each_is_followed_by_a_prompt_one() -> None:
     strain, now = Strain(), 0.0
     for _ in range(20):
@@ -37,6 +48,8 @@ def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_tha
     robot, answers = rig.members[0], Counter()
     robot.participant._gossip._store.digest ^= 1
     rig.members[INDUCT].participant._gossip._count = lambda counter: answers.update([counter])
+    # A reply to the station's question would use up the robot's frame, and hide how often it asks.
+    rig.members[INDUCT].participant._gossip._anti_entropy._rested_s = inf
     for _ in range(2):
         answers.clear()
         for _ in range(40):

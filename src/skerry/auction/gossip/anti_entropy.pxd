@@ -14,7 +14,8 @@ cdef Py_ssize_t _CHANGES_KEPT, _PUSHERS, _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK
 cdef class AntiEntropy:
     cdef Dice _dice
     cdef readonly FlatTable differences
-    cdef readonly double ask_s, _rested_s, _patience, _summary_share
+    cdef public double _rested_s
+    cdef readonly double ask_s, _patience, _summary_share
     cdef RecordStore _store
     cdef Neighbours _neighbours
     cdef Naps _naps

@@ -9,7 +9,8 @@ frames and before repairs grow with its strain. One late alarm, as after a pause
 from math import inf
 
 _AVERAGE_S = 3.0
-"""A burst or a merge is over sooner, and should not be slowed."""
+_LASTING_S = 2.0
+"""Lateness counts once it has lasted for so long. A burst or a merge is over sooner, and is not slowed."""
 _TOLERANCE_S = 0.004
 _MOST_S = 0.2
 _RECENT_S = 2.0
@@ -21,7 +22,7 @@ class Strain:
         self.alarm_at = inf
         """When the node last asked to be stepped, on its own clock."""
         self._mean_s = self._worst_s = 0.0
-        self._rang_at = self._worst_at = -inf
+        self._rang_at = self._worst_at = self._prompt_at = -inf
 
     def on_step(self, now: float) -> None:
         """An alarm counts for the time since the last, and as no later than the worst recent one."""
@@ -34,4 +35,7 @@ class Strain:
         self._mean_s += (min(late_s, self._worst_s) - self._mean_s) * weight
         if late_s >= self._worst_s:
             self._worst_s, self._worst_at = late_s, now
-        self.late_s, self._rang_at, self.alarm_at = max(0.0, self._mean_s - _TOLERANCE_S), now, inf
+        if self._mean_s <= _TOLERANCE_S:
+            self._prompt_at = now
+        self.late_s = self._mean_s - _TOLERANCE_S if now >= self._prompt_at + _LASTING_S else 0.0
+        self._rang_at, self.alarm_at = now, inf
