@@ -272,3 +272,15 @@ def test_a_relay_does_not_nap_between_waves(busy: Line) -> None:
     relays = [node for node in LINE if not busy.gossip(node).neighbours.quiet]
     busy.work(1)
     assert relays and all(busy.rig.members[node].asleep_until < busy.rig.now - 1 for node in relays)
+
+
+@pytest.mark.parametrize(("records", "naps"), [(20, False), (200, True)])
+def test_between_waves_a_relay_naps_in_a_surge_but_not_in_a_mere_rush(
+    busy: Line, records: int, naps: bool
+) -> None:
+    relay = next(node for node in range(8) if not busy.gossip(node).neighbours.quiet)
+    began = busy.rig.now
+    for _ in range(4):
+        busy.gossip(relay)._naps.on_news(records // 2, busy.now_s(relay), busy.now_s(relay))
+        busy.work(0.1)
+    assert (busy.rig.members[relay].asleep_until > began) == naps
