@@ -2,8 +2,8 @@
 
     python benchmarks/side_by_side.py SCENARIO WARMUP_S DURATION_S DRAIN_S CHECKOUT:SEED:CORES...
 
-Each checkout has its own `.venv`, and runs the same shortened copy of the scenario. CORES is as for `taskset`,
-such as 0-15. It prints each run's figures and broken promises, and the machine's steal.
+Each checkout has its own `.venv`, and runs the same shortened copy of the scenario. CORES is as for
+`taskset`, such as 0-15. It prints each run's figures and broken promises, and the machine's steal.
 """
 
 import subprocess
