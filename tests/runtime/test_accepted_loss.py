@@ -227,10 +227,9 @@ def test_one_start_on_the_wrong_disk_costs_no_parcel_once_the_right_one_is_back(
     expect(site.follow("P", for_s=30) == ["delivered"], "it has ended unconfirmed")
 
 
-@known_issue(1938, "the belt's old list says that the parcel has not left")
 def test_a_carrier_that_reaches_its_chute_before_the_acceptance_is_unloaded(monkeypatch):
     site = restored_during_a_trip(monkeypatch, 1, "old")
     site.resume(0)
     site.run(30)
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
-    expect((read(site, HOME, "P"), site.places["P"]) == ("delivered", "eject-0"), site.places)
+    assert (read(site, HOME, "P"), site.places["P"]) == ("delivered", "eject-0")

@@ -18,5 +18,6 @@ class Evidence(Flag):
     DENIED = 8  # only its vehicle's word shows that a drop which was ordered has not been made
     BROUGHT = 16  # seen at a chute, by that one's sensor or by the vehicle's, which then watches its drop
     MISTAKEN = 32  # its pick has got another parcel, or may have
+    SHOWN = 64  # clients may have been shown its pickup before that was doubted
 
     OF_A_VEHICLE = SEEN | UNVOUCHED | MISTAKEN  # all that a robot may tell

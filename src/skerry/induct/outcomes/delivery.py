@@ -273,7 +273,8 @@ class Delivery:
             return row.carrier if is_intact else None
         if doubt := self._handover.doubts.get(row.task):
             return doubt.robot
-        return NOBODY if row.task in self._handover.parcels else None
+        is_on_the_belt = row.task in self._handover.parcels and not self._handover.unaccounted_for([row.task])
+        return NOBODY if is_on_the_belt else None
 
     def _may_have_had(self, row: Row, robot: NodeId) -> bool:
         return row.carrier in (NOBODY, robot) and self._belts_carrier(row) in (None, robot)
@@ -396,6 +397,8 @@ def _with_evidence(row: Row, evidence: Evidence) -> Row:
         evidence |= Evidence.BROUGHT
     if row.picked_up_at and Evidence.SEEN not in row.evidence:
         evidence &= ~Evidence.UNVOUCHED
+    if Evidence.MISTAKEN in evidence and row.shows_a_pickup:
+        evidence |= Evidence.SHOWN
     return replace(row, evidence=row.evidence | evidence)
 
 

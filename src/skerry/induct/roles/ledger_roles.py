@@ -384,7 +384,7 @@ def _status_of(
         reason=None if row.open else row.end.kind.reason,
         task=task,
         saved_at=row.saved_at or None,
-        picked_up_at=None if row.open and row.needs_a_sensor else times.picked_up_at or None,
+        picked_up_at=None if row.open and not row.shows_a_pickup else times.picked_up_at or None,
         ended_at=times.ended_at or None,
         expected_at=outlook.expected_at,
         at_risk=outlook.at_risk,
@@ -400,6 +400,6 @@ def _status_of(
 def _state(row: Row, claimant: NodeId | None) -> State:
     if not row.open:
         return row.end.kind.state
-    if row.picked and not row.needs_a_sensor:
+    if row.shows_a_pickup:
         return State.PICKED_UP
     return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

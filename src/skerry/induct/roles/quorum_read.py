@@ -181,7 +181,7 @@ def _statuses_in(answer: Answer) -> Iterable[TaskStatus]:
 def _shown(row: Row) -> tuple[object, ...]:
     _, overdue, at_eject = row.carrier_status
     way = row.route, row.eject, row.origin
-    pickup = row.picked, row.picked and row.needs_a_sensor, row.carrier
+    pickup = row.picked, row.shows_a_pickup, row.carrier
     return row.end.kind, way, row.priority, pickup, overdue, at_eject, row.times
 
 
