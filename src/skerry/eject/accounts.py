@@ -55,7 +55,7 @@ class Accounts:
                 self._wire.send(sequencer, self.receipt(label, robot, now))
             elif (carriers.get(task, NOBODY), label) in waiting:
                 present.append(task)
-            elif self._berth_queue.may_hide_a_robot(now):
+            elif self._berth_queue.may_hide_a_robot(now) or self._unloading.may_await_its_turn(label, now):
                 unseen.append(task)
             else:
                 absent.append(task)

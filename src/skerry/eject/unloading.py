@@ -56,6 +56,10 @@ class _Doubt:
     needs_the_sensor: bool  # its vehicle's word does not count
     told: bool = False  # the ledger has heard of the doubt, and ends the task
 
+    def may_be_tried(self, now: float) -> bool:
+        """Its vehicle may still be in the berth."""
+        return now < self.usual_until + LIFT_PATIENCE_S
+
 
 class Unloading:
     """`tell_replicas` takes a label, a message for its ledger, and how often that has been sent before."""
@@ -339,7 +343,7 @@ class Unloading:
                 self._call_off(label, now, is_denied=result is Transfer.DENIED)
                 continue
             if result is not Transfer.MOVED:
-                if now < doubt.usual_until + LIFT_PATIENCE_S:  # its vehicle may still be in the berth
+                if doubt.may_be_tried(now):
                     self._berth_queue.heard(now)
                 gap_s = TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S
                 wake = min(wake, max(now + gap_s, self._chute.quiet_until()))
@@ -362,6 +366,11 @@ class Unloading:
 
     def is_unloading(self, label: Label, now: float) -> bool:
         return label in self.doubts and now < self.doubts[label].usual_until
+
+    def may_await_its_turn(self, label: Label, now: float) -> bool:
+        """Its drop has been ordered, and so has another that may be in its way."""
+        tried = {one for one, doubt in self.doubts.items() if doubt.may_be_tried(now)}
+        return label in tried and len(tried) > 1
 
     def is_the_only_witness(self, now: float) -> bool:
         """Of a drop that is under way, which a restart of this station would leave `unconfirmed`."""
