@@ -59,6 +59,20 @@ def test_an_operator_pauses_and_sends_in_the_console(site):
         expect(page.locator("#drain")).to_have_text("Drain")
 
 
+def test_a_place_keeps_its_name_until_it_is_resumed(site):
+    def command(*words):
+        return skerry(*words, "--site", site.folder)
+
+    with Client(site.folder, patience_s=60) as hub:
+        hub.pause("aisle")
+        with site.editing("site") as plan:
+            plan["places"]["aisle-1"] = plan["places"].pop("aisle")
+        refused = command("plan", "apply", "--yes")
+        assert refused.returncode == 1 and "the place aisle is paused" in refused.stdout
+        hub.resume("aisle")
+        eventually(lambda: command("plan", "apply", "--yes").returncode == 0)
+
+
 def test_the_commands_name_a_robot_that_has_not_heard_and_a_pause_outlasts_every_restart(site):
     def command(*words):
         return skerry(*words, "--site", site.folder)

@@ -36,6 +36,7 @@ from skerry.admin.plan_review import (
     Objection,
     Review,
     objections_to_completing,
+    objections_to_losing_places,
     objections_to_size,
     review,
 )
@@ -120,7 +121,7 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
 def _by_name(risk: str, folder: SiteFolder) -> str:
     """A risk about a node may be given with its label."""
     kind, _, node = risk.partition(":")
-    if kind == "relabel" or not could_be_label(node):
+    if kind in ("relabel", "paused") or not could_be_label(node):
         return risk
     return f"{kind}:{folder.plan().plan.labels.name(node)}"
 
@@ -337,7 +338,11 @@ class SiteChange:
 
         def reviewed(draft: Draft) -> Review:
             with blaming(self.folder.draft_file):
-                return review(draft, self._rollout, self._find_task, accepted, new_site=new_site)
+                found = review(draft, self._rollout, self._find_task, accepted, new_site=new_site)
+            if new_site or found.proposed is None:
+                return found
+            more = objections_to_losing_places(self.running.plan, found.proposed, self._paused, accepted)
+            return found._replace(objections=[*found.objections, *more])
 
         if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
             draft = self.folder.with_new_tokens(draft, [self.folder.plan().plan])
@@ -359,6 +364,14 @@ class SiteChange:
 
         self._why_unread.clear()
         return list(filter(None, self._transport.each(ask, self._answering()).values()))
+
+    def _paused(self) -> set[str] | None:
+        """The places that any station takes to be paused. None if no station says."""
+        replies = self._transport.each(
+            lambda induct: self._transport.ask(induct, "GET", "/v1/orders"), self._answering()
+        )
+        lists = [reply.body["paused"] for reply in replies.values() if reply.ok]
+        return {name for names in lists for name in names} if lists else None
 
     def _changes_in(self, theirs: SitePlan) -> list[str]:
         """Another command may have built on a rival of `running`."""
