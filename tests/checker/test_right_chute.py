@@ -33,7 +33,6 @@ from skerry_testbed.history.events import (
     Up,
 )
 from tests.checker.story import EJECT, INDUCT, Story
-from tests.known_issues import expect, known_issue
 
 A, B, C = EJECT, EJECT + 1, EJECT + 2
 ROW = "E" + "." * 39 + ("S" + "." * 39) * 3
@@ -339,14 +338,15 @@ def test_another_chutes_outage_holds_up_only_a_carrier_that_came_to_it():
     assert not story.stands(B, 40, 350, loaded=True).clauses(1)
 
 
-@pytest.mark.parametrize(
-    "chute", [A, pytest.param(B, marks=known_issue(1942, "only the named chute's splits count"))]
-)
+@pytest.mark.parametrize("chute", [A, B])
 def test_a_carrier_that_waits_at_a_chute_behind_a_split_is_held_up(chute):
     story = carried(Apart([chute], True, t=10), Apart([chute], False, t=400)).given_up("carrier_lost", 700)
-    clauses = story.stands(chute, 40, 350, loaded=True).clauses(1)
-    expect("hasty" not in clauses, clauses)
-    assert not clauses
+    assert not story.stands(chute, 40, 350, loaded=True).clauses(1)
+
+
+def test_a_split_holds_up_no_carrier_that_never_came_to_the_chute_behind_it():
+    story = carried(Apart([B], True, t=10), Apart([B], False, t=400)).given_up("carrier_lost", 700)
+    assert story.clauses(1) == {"hasty"}
 
 
 def test_a_chute_that_was_never_its_own_holds_up_no_carrier():

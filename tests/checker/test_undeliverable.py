@@ -27,7 +27,6 @@ from skerry_testbed.history.events import (
 )
 from skerry_testbed.world.scenario import DiskFate
 from tests.checker.story import EJECT, FOUR_STATIONS, INDUCT, Story
-from tests.known_issues import expect, known_issue
 
 MIRRORS, STRANGER = (INDUCT + 1, INDUCT + 2, INDUCT + 3), INDUCT + 4
 FOUR_REPLICAS = replace(FOUR_STATIONS, rows=["EEEEES"], mirrors_of={INDUCT: MIRRORS})
@@ -403,7 +402,6 @@ class TestCannotSave:
         assert not new_plan_at(75)
         assert new_plan_at() == new_plan_at(65) == new_plan_at(90) == NEEDLESS
 
-    @known_issue(1941, "a late recovery vouches for none")
     def test_a_confirmation_vouches_for_no_eject_station_if_no_station_has_recovered_since(self) -> None:
         named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}
         down, up = crashed(EJECT, 59, 60)
@@ -411,7 +409,9 @@ class TestCannotSave:
         for station in (INDUCT, *MIRRORS, STRANGER):  # none of them records a generation between its crashes
             confirmed = Note(station, "plan_confirmed", {"version": 1}, t=66)
             history += [*crashed(station, 60, 61), confirmed, *crashed(station, 72, 73)]
-        expect(not (broken := refused(*history)), broken)
+        assert not refused(*history)
+        in_office = (Note(station, "epoch", {"epoch": 2}, t=67) for station in (INDUCT, *MIRRORS, STRANGER))
+        assert refused(*history, *in_office) == NEEDLESS
 
     def test_so_does_a_retirement_that_leaves_two_hosts(self) -> None:
         def restarted_at(t: float, hosts: str = "abc") -> Broken:

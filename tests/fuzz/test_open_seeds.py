@@ -25,7 +25,7 @@ from tests.known_issues import expect, known_issue
         (560412059, "not delivered"),
         (30385059, "never saves"),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
-        pytest.param(560419019, "needless wait", marks=known_issue(1941, "a crash ends a confirmation")),
+        (560419019, "needless wait"),
         (60000068, "steady"),
         (500520019, "unconfirmed"),
         (800520213, "unconfirmed"),
@@ -35,6 +35,8 @@ from tests.known_issues import expect, known_issue
         (260000105, "unconfirmed"),
         (800000129, "unconfirmed"),
         (860770145, "unconfirmed"),
+        (2000002236, "hasty"),
+        (2000002384, "unconfirmed"),
     ],
 )
 def test_the_seed_passes(seed, clause):

@@ -169,6 +169,15 @@ class Evidence:
         return named
 
     @cached_property
+    def epochs(self) -> dict[NodeId, list[float]]:
+        """For each station, when it took office for a ledger."""
+        times: dict[NodeId, list[float]] = {}
+        for note in self.history.of(Note):
+            if note.what == "epoch":
+                times.setdefault(note.node, []).append(note.t)
+        return times
+
+    @cached_property
     def plan_confirmations(self) -> dict[NodeId, list[float]]:
         """For each station, when an operator told it that its plan is the newest."""
         times: dict[NodeId, list[float]] = {}

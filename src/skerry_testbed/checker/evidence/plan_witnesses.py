@@ -40,7 +40,7 @@ class PlanWaits:
         self._without_quorum = without_quorum
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._starts_on_new_disks = evidence.starts_on_new_disks
+        self._starts_on_new_disks, self._epochs = evidence.starts_on_new_disks, evidence.epochs
         self._recoveries = cache(self._find_recoveries)
         self._first_new_s = cache(self._find_first_new_s)
         self.for_ejects = cache(self._find_plan_checks)
@@ -155,10 +155,20 @@ class PlanWaits:
             starts = (start for start in self._restarts(node) if start > self._first_new_s(stations))
             waits = waiting if node == station else [(start, math.inf) for start in starts]
             recoveries = self._recoveries(node, station, () if node == station else tuple(waiting))
-            away = [*outages.away(eject, [node]), *outages.away(node), *recoveries]
+            away = [*outages.away(eject, [node]), *outages.away(node), *recoveries, *self._in_vain(node)]
             return first_gap([*away, *waits, *self._behind(node, eject)], since)
 
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
+
+    def _in_vain(self, station: NodeId) -> Iterator[Span]:
+        """From each confirmation to the next crash, if the station was never in office in that incarnation.
+        It may have had to wait for a mirror that nobody had confirmed, and so has vouched for nobody."""
+        crashes = [outage for outage in self._outages.of(station) if outage.kind == "crash"]
+        for t in self._confirmations.get(station, []):
+            started = max((crash.end for crash in crashes if crash.end <= t), default=0.0)
+            crashed = min((crash.start for crash in crashes if crash.start >= t), default=t)
+            if not any(started <= at <= crashed for at in self._epochs.get(station, [])):
+                yield t, crashed
 
     def _find_first_new_s(self, stations: frozenset[NodeId]) -> float:
         return min((t for eject in self._ejects for t in self._new_at(eject, stations)), default=math.inf)

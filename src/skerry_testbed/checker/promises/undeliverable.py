@@ -216,13 +216,15 @@ class UndeliverableCauses:
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
         delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
         delays += self._berth_blocked()
-        delays += (span for other, visit in self._visits(handover) for span in common(away(other), [visit]))
+        visits = list(self._visits(handover))
+        delays += (span for other, visit in visits for span in common(away(other), [visit]))
         if traffic := traffic_of(self._evidence):
             delays += traffic.held_up_by_faults(handover.robot, start, by)
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())
-            splits = self._outages.apart(eject, [self._submit.induct])
+            apart = partial(self._outages.apart, viewers=[self._submit.induct])
+            splits = apart(eject) + [span for one, visit in visits for span in common(apart(one), [visit])]
             delays += [(max(a, c), min(b, d)) for a, b in splits for c, d in working if a < d and c < b]
         # Whatever stopped takes a moment to get going again.
         held_s = covered_s(((since, until + _MOMENT_S) for since, until in delays), start, by)
