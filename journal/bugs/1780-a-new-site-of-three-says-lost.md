@@ -16,3 +16,6 @@ None has been tried. Beginning an empty ledger there would deny saved tasks afte
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+The two stations that are left hold nothing, and so would two whose disks have been replaced after they saved tasks with the third. Only the one that is written off could tell those apart.

@@ -14,16 +14,12 @@ The fuzzer found it, in seed 140734025.
 Three tasks end `unconfirmed`, and both stations answer 503 for 80 s.
 
 ## Cause
-The seal ends the tasks, and no transfer has a part in it. Two of three replicas are left, so promise 1 has them continue the ledgers. Why they count as lost, and why the 503s last, is not traced.
-
-## Fix
-None yet.
+The seal ends the tasks, and no transfer has a part in it. Both first stations have restarted since the growth, and neither has recovered before induct-2 is written off. `Proposer._hides_a_write_off` then counts both disks as lost.
+The 503s last because the only eject station of the first plan has lost its disk, so induct-1 waits until the plan is confirmed there too.
 
 ## Test
 `test_the_first_two_stations_go_on_with_their_tasks` runs that seed, and is expected to fail.
 
-## Cost
-None, as nothing has changed.
-
-## What was tried and failed
-Nothing was tried, for lack of time.
+## Why it stays
+The grown ledger has three replicas, and may lose two disks. Had it moved to induct-2 and saved tasks, and had both first disks then gone back to before the growth, the two would hold just what they hold here. Only induct-2 could tell, and it is written off.
+Going on would deny saved tasks in that history. It is the case of an added station that never started, which the known issues list under what no node can know.

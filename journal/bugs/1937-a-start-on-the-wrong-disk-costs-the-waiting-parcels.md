@@ -14,3 +14,7 @@ None has been tried, for lack of time. That run may have told outcomes and taken
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+This one could be fixed, but not by a small change. The keepers hold one checkpoint for each ledger, and that of the wrong disk has replaced the only proof that the right disk lacks nothing. They would have to keep the last checkpoint from before any loss as well, and know that no later run has loaded or ended a task.
+Without that, the right disk looks like a backup from before a pickup, and loading its parcels could order a second one.

@@ -17,3 +17,6 @@ Seed 137400111 in `tests/fuzz/test_open_seeds.py` is expected to fail.
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+This one could be fixed, by the record above. It takes a new field in every plan and a second rule for plans that lack it, in the code that decides whether a ledger may deny a task. The present answer costs one command, at a station that has no task.

@@ -16,3 +16,6 @@ There is none yet. The outcome is true, but it comes 17 loadings later. `skerry 
 
 ## Cost
 The task holds one of the belt's places meanwhile, and a robot may claim it.
+
+## Why it stays
+A parcel that is put on late may stand behind as many later ones as the belt can hold, and the head's scanner sees the same until they have passed. Both earlier rules gave such a parcel up ([1533](1533-given-up-behind-a-slow-line.md), [1940](1940-a-parcel-is-late-before-its-task-is-saved.md)). Only a scanner along the belt can tell sooner.
