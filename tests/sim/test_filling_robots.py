@@ -11,7 +11,6 @@ from skerry_testbed.history import events
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import HOME, SimSite
 from tests.sim.test_fleet_control import order
 from tests.world.floors import fleet_setup_of
@@ -209,7 +208,6 @@ def test_the_checker_notices_a_drop_from_the_wrong_position_and_no_client_is_tol
     assert (8, "wrong position", "b") in {(one.promise, one.clause, one.task) for one in violations}
 
 
-@known_issue(2980, "a parcel that its robot comes back for keeps the trip that left without it")
 def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
     trips = []
     for delay_ms in range(0, 12, 2):  # the station stops around the commit of the second loading
@@ -223,11 +221,10 @@ def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
         if site.of(events.Handover)[1].t > site.of(events.Drop)[0].t:
             trips.append((site.status("a").trip, site.status("b").trip))
     assert trips
-    expect(all(first != second for first, second in trips), trips)
+    assert all(first != second for first, second in trips)
 
 
 @pytest.mark.full
-@known_issue(2982, "a parcel that was dropped from the wrong position reads `waiting` again")
 def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
     site = Site()
     site.load(a=[EAST], b=[WEST])
@@ -244,14 +241,11 @@ def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
 
     assert site.run(90, has_ended, step_s=0.004)
     states = {answer.status.state for answer in answers}
-    expect(states == {State.PICKED_UP, State.UNDELIVERABLE}, states)
+    assert states == {State.PICKED_UP, State.UNDELIVERABLE}
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "is_paused",
-    [False, pytest.param(True, marks=known_issue(3060, "a pause holds a free robot's old lease"))],
-)
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_a_parcel_that_its_robot_has_rejected_ends_as_soon_after_a_pause(is_paused):
     site = Site()
     site.load(a=[EAST], b=[WEST])
@@ -262,4 +256,4 @@ def test_a_parcel_that_its_robot_has_rejected_ends_as_soon_after_a_pause(is_paus
     site.run(5)
     order(site, "pause", "", False)
     site.run(900, step_s=5)
-    expect(site.status("a").state is State.UNDELIVERABLE, "the task is still open")
+    assert site.status("a").state is State.UNDELIVERABLE

@@ -11,6 +11,7 @@ from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import Row
 from skerry.model.ports import Label
 from skerry.model.task_routes import Terms
+from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
@@ -271,3 +272,24 @@ def test_records_that_an_earlier_release_wrote_count_as_they_did():
     row = msgpack.decode(msgpack.encode(["P", Terms(EJECT), 1, b"salt"]), type=Row)
     receipt = msgpack.decode(msgpack.encode([Label("P", HOME, EJECT), 0]), type=ReceiptEntry)
     assert (row.needs_a_sensor, receipt.evidence) == (False, Evidence.SEEN)
+
+
+@pytest.mark.parametrize(("moment", "code"), [("lifted", StatusCode.SAVED), ("before Go", StatusCode.FULL)])
+def test_a_dead_robots_parcel_keeps_its_place_only_until_the_belt_has_seen_it_pass(monkeypatch, moment, code):
+    """Bug 3203."""
+    site = TrackingSite(monkeypatch, robots=1, queue=1)
+    site.once(HOME, moment, lambda site: site.kill(0, for_s=60))
+    site.submit("P")
+    site.run(30, until=lambda: 0 not in site.nodes)
+    site.run(4)
+    assert site.read("P") in ("waiting", "claimed") and site.submit("Q") is code
+
+
+def test_a_parcel_that_never_comes_ends_though_a_place_is_paused(monkeypatch):
+    """Bug 3201."""
+    site = TrackingSite(monkeypatch)
+    orders = site.nodes[HOME]._context.orders
+    orders.places = {"workshop": (site.floor.width - 1, 0) * 2}
+    assert site.ask(HOME, "pause", "workshop", True).code is StatusCode.OK
+    site.submit_early("P", inf)
+    assert site.follow("P", for_s=90) == ["no_robot"] and orders.has_a_pause

@@ -3,6 +3,7 @@
     subjects    what an order is about, and how it is written down
     places      the cells of a named place, and where robots can park in it
     barred_ways whether a paused place would stop a robot on its way
+    pause_reach which trips a paused place may stop at all
     relay       spreads orders by radio, from every induct station to every robot
     robot       a robot's side, which keeps the orders on its disk
     station     an induct station's side

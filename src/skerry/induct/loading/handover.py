@@ -34,7 +34,7 @@ from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
-from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
+from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext, Sight
 from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
@@ -181,6 +181,11 @@ class HandoverControl:
     def unlisted(self) -> set[str]:
         return self._belt.unlisted()
 
+    def off_the_belt(self) -> set[str]:
+        """The loadings in doubt whose lifts have had their time, and whose parcels the belt has seen pass."""
+        late = (task for task, one in self.doubts.items() if one.lasted_s >= self._context.handling_s)
+        return {task for task in late if self._belt.sight(task) is Sight.PASSED}
+
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""
         loading, row = self.doubts.get(task), self._ledger.committed.get(task)
@@ -287,13 +292,14 @@ class HandoverControl:
             self._queue.count_rests(tick_s, now)
         is_put_off, meets = is_stopped or bool(self.doubts), self._context.capabilities.meets
         is_unseen = is_stopped or bool(self._belt.fault())  # the conveyor may stand still, or can't be read
+        orders, floor, me = self._context.orders, self._context.floor, self._context.me
+        is_unseen |= orders.fleet_is_paused or (floor.has(me) and floor.cell_of(me) in orders.paused_cells)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
-            parcel.count_waiting(
-                0.0 if self._context.orders.has_a_pause else tick_s,
-                is_put_off=is_put_off or is_claimed or self._is_kept(parcel),
-                is_stopped=is_unseen,
-            )
+            parcel.count_absence(0.0 if is_unseen else tick_s)
+            # Any robot that could take it may be standing in a paused place.
+            if not (orders.has_a_pause and self._context.capabilities.is_met(parcel.requires)):
+                parcel.count_waiting(tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel))
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
         for task, parcel in self.parcels.items():
@@ -383,11 +389,26 @@ class HandoverControl:
         if was_held and loading.stage is Stage.LIFTING:
             self._filling.on_lifting(loading)
         elif loading.stage is Stage.MOVED:
+            if loading.was_put_off:
+                self._renumber_if_left_behind(loading, now)
             self._filling.on_pickup(loading, now)
             self._record_pickup(loading)
             self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
+
+    def _renumber_if_left_behind(self, loading: Loading, now: float) -> None:
+        """A robot that has come back for a parcel, after it has taken others to a chute, begins a new trip.
+
+        The trip of the row with more call-offs wins a join, so this counts as one.
+        """
+        rows = self._ledger.rows
+        if (row := rows.get(loading.task)) is None or not (row.trip and row.open):
+            return
+        others = (one for one in rows.values() if (one.carrier, one.trip) == (row.carrier, row.trip))
+        if any(one.permits or one.rejected for one in others):
+            trip = self._filling.on_ordered(Award(row.task, loading.robot, loading.speed_m_s, now))
+            self._ledger.write(replace(row, trip=trip, call_offs=row.call_offs + 1))
 
     def _record_pickup(self, loading: Loading) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:

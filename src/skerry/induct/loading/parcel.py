@@ -62,11 +62,13 @@ class Parcel:
     def count_blocking(self, by: OutcomeKind | None, tick_s: float) -> None:
         self.blocked_by, self.blocked_s = by, self.blocked_s + tick_s if by and self.blocked_by else 0.0
 
-    def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
-        if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
+    def count_absence(self, tick_s: float) -> None:
+        if self.missing_s is not None:
             self.missing_s += tick_s
-        if self.absences and not is_stopped:
+        if self.absences:
             self.since_absent_s += tick_s
+
+    def count_waiting(self, tick_s: float, *, is_put_off: bool) -> None:
         if is_put_off:
             self.put_off_s += tick_s
         else:

@@ -7,7 +7,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
-    an operator has paused the fleet, or any place                          at least as long, once that ends
+    an operator has paused the fleet, or a place that may stop the carrier  at least as long, once that ends
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
@@ -17,6 +17,7 @@ hands, and a station may fail again and again, so each of these has a limit that
 
 from math import inf
 
+from skerry.fleet_orders.pause_reach import PauseReach
 from skerry.floors.next_door import NEXT_DOOR_STAY_S
 from skerry.induct.companions import Companions, is_aboard
 from skerry.induct.config import InductConfig
@@ -29,6 +30,7 @@ from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.telemetry import Activity, Sighting
 
 _LOOK_AHEAD_S = 60.0
 SUMMED_PATIENCES = 2
@@ -54,6 +56,7 @@ class CarrierLeases:
         self._monitor = monitor
         self._dead_ends = dead_ends
         self._last_floor = context.floor
+        self._pauses = PauseReach(context)
         self.trips = TripAllowances(context, ledger, config)
         self.timers: dict[str, CarrierTimer] = {}
 
@@ -95,7 +98,7 @@ class CarrierLeases:
             if row.origin != NOBODY:
                 self.renew_companions(row, row.origin, now, is_on_time=True)
         if timer and row.rejected:
-            timer.renewed_until = timer.reported_until = -inf
+            timer.renewed_until = timer.reported_until = timer.paused_until = -inf
 
     def _first_timer(self, row: Row, now: float) -> CarrierTimer:
         """The carrier may be anywhere on its tour, so this allows for the whole of that."""
@@ -178,46 +181,77 @@ class CarrierLeases:
 
     def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
         """A crawl is added to each trip as an emergency stop is, since trips are timed at full speed."""
-        if self._context.orders.has_a_pause:
-            self._hold(now)
-            return
         halted |= self._context.plan_port.crawls
+        orders = self._context.orders
         for task, timer in self.timers.items():
+            row = self._ledger.rows.get(task)
+            if orders.has_a_pause and row and self._may_be_stopped(row):
+                self._hold(timer, row, now)
+            if self.is_paused(timer, now):
+                continue
             timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
-            if (row := self._ledger.rows.get(task)) is None or not row.picked:
+            if row is None or not row.picked:
                 continue
             if timer.age_s is not None and self._ledger.in_touch:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
             if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
                 timer.reach_s = self.trips.reach_s(row)
 
-    def _hold(self, now: float) -> None:
-        """When an operator's pause ends, each carrier has the time for a whole trip from anywhere.
+    def is_paused(self, timer: CarrierTimer, now: float) -> bool:
+        orders = self._context.orders
+        return orders.fleet_is_paused or (orders.has_a_pause and now < timer.paused_until)
 
-        It may stand where the resume doesn't reach it. So until it is sighted, it is waited for as long as
-        under an emergency stop.
+    def _may_be_stopped(self, row: Row) -> bool:
+        """By a pause that is in force. One that has left its planned way, or may have, can be anywhere."""
+        if not row.picked or row.rejected or self.trips.has_lost_its_carrier(row):
+            return False
+        companions = self._companions.of(row)
+        has_turned_off = any(
+            one.origin != NOBODY
+            or one.route.is_late
+            or one.heading.may_charge
+            or self._monitor.is_silent(one.eject)
+            for one in (row, *companions)
+        )
+        if self._context.orders.fleet_is_paused or has_turned_off:
+            return True
+        return self._pauses.may_stop(self._ledger.owner, row.eject, self.trips.planned_m(row, companions))
+
+    def _hold(self, timer: CarrierTimer, row: Row, now: float) -> None:
+        """When an operator's pause ends, the carrier has the time for a whole trip from anywhere.
+
+        It may stand where the resume doesn't reach it. So until it is sighted, or reports that it is not
+        paused, it is waited for as long as under an emergency stop.
         """
-        for task, timer in self.timers.items():
-            if (row := self._ledger.rows.get(task)) and row.picked:
-                timer.away_s = timer.away_s or self.trips.away_s(row)
-                timer.extend(now + max(self._config.give_up_s, timer.away_s))
-                timer.paused_until = now + self._config.standstill_max_s
+        timer.away_s = timer.away_s or self.trips.away_s(row)
+        timer.extend(now + max(self._config.give_up_s, timer.away_s))
+        timer.paused_until = now + self._config.standstill_max_s
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""
         for task, timer in self.timers.items():
-            is_due = timer.reported_until > -inf or now >= timer.void_at - _LOOK_AHEAD_S
-            if now < timer.overdue_at or not is_due or timer.ignores_reports:
+            is_due = timer.reported_until > -inf or now >= timer.lease_ends_at - _LOOK_AHEAD_S
+            if now < timer.overdue_at or not is_due or (timer.ignores_reports and now >= timer.paused_until):
                 continue
             row = self._ledger.rows.get(task)
             if not row or row.void or row.rejected or row.carrier not in self._context.robots:
                 continue
-            if (seen := search.fresh_sighting(row.carrier, now)) is None or seen.made_by < timer.overdue_at:
-                continue
-            if not seen.report.loaded:
-                timer.ignore_reports()
-            elif is_on_its_way(seen.report) and timer.missed_s < self._config.standstill_max_s:
-                timer.reported_until = seen.made_by + self._config.give_up_s
+            if (seen := search.fresh_sighting(row.carrier, now)) and seen.made_by >= timer.overdue_at:
+                self._on_report(timer, row, seen, now)
+
+    def _on_report(self, timer: CarrierTimer, row: Row, seen: Sighting, now: float) -> None:
+        report, held_at = seen.report, timer.paused_until - self._config.standstill_max_s
+        if not report.loaded:
+            timer.ignore_reports()
+        if self._context.orders.has_a_pause and not timer.ignores_reports:  # it may be kept from its way
+            self._hold(timer, row, now)
+        elif -inf < held_at < seen.made_by and report.shown_activity is not Activity.PAUSED:
+            if report.loaded:  # it may have heard the resume only now
+                self._hold(timer, row, now)
+            timer.paused_until = -inf
+        is_in_time = timer.missed_s < self._config.standstill_max_s
+        if is_on_its_way(report) and is_in_time and not timer.ignores_reports:
+            timer.reported_until = seen.made_by + self._config.give_up_s
 
     def may_be_unheard(self, row: Row, now: float) -> bool:
         """Whether its carrier, which is not at its chute, may be waiting at one that can't say so."""

@@ -110,10 +110,14 @@ class CarrierTimer:
 
     @property
     def void_at(self) -> float:
+        return max(self.lease_ends_at, self.paused_until)
+
+    @property
+    def lease_ends_at(self) -> float:
+        """For a carrier that has missed no resume."""
         return max(
             self.late_at + self.halted_s + (self.reach_s or 0.0),
             self.void_from,
-            self.paused_until,
             self.renewed_until,
             self.reported_until,
         )

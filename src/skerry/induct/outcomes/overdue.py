@@ -149,11 +149,10 @@ class OverdueTracker:
         self._leases.count(tick_s, now, halted=halted, commits=commits)
         self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
-        robots_s = 0.0 if self._context.orders.has_a_pause else tick_s
         if commits:
-            self._end_unsettled(robots_s, now)
+            self._end_unsettled(tick_s, now)
         if self._can_decide:
-            self._end_inherited(robots_s, now)
+            self._end_inherited(0.0 if self._context.orders.has_a_pause else tick_s, now)
             for row in self.open_rows():
                 if Evidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
@@ -359,7 +358,8 @@ class OverdueTracker:
             if not self._is_late(row, now):
                 continue
             timer = self._timers[row.task]
-            timer.ignored_s += 0.0 if self.eject_monitor.is_silent(row.eject) else tick_s
+            is_excused = self.eject_monitor.is_silent(row.eject) or self._leases.is_paused(timer, now)
+            timer.ignored_s += 0.0 if is_excused else tick_s
             is_ignored = timer.ignored_s >= SUMMED_PATIENCES * self._config.give_up_s
             is_too_old = (timer.age_s or 0.0) >= self._leases.renewable_s + self._longest_s / 2
             if now >= timer.void_at and (is_ignored or is_too_old or timer.missed_s >= self._longest_s):

@@ -262,10 +262,11 @@ class Intake:
         if as_of != self._counted.as_of:
             rows, committed, told_by = self._ledger.rows, self._ledger.committed, now - _RETURN_S
             self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
-            placed = (*belt, *doubts)  # one in doubt may come back
+            gone = self._handover.off_the_belt()
+            placed = (*belt, *(doubts.keys() - gone))  # any other that is in doubt may come back
             saved = (task for task in placed if task in committed and rows[task].open)
             taken = sum(untold.get(task, told_by) <= told_by for task in saved)
-            self._counted = _Places(as_of, taken, len(self._saving | belt.keys()))
+            self._counted = _Places(as_of, taken, len((self._saving | belt.keys()) - gone))
         return self._counted
 
     def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
