@@ -6,7 +6,7 @@ At a32d9c24 the README, the architecture and `docs/` had 464 kB, and the changel
 ## The options
 | option | result |
 | --- | --- |
-| Edit each page down | Not tried. Earlier rounds did that, and it is how the sentences got compressed. |
+| Edit each page down | Not tried, since most sentences would have had to go or be rewritten anyway. |
 | Write each page afresh, and drop the rest | Not chosen. The ledger's rules, the bounds and the checker's excuses were written down nowhere else. |
 | Write afresh, and move the full rules here | Chosen. The manual is under 200 kB, and the changelog under 10. |
 | Merge the pages into about twenty | Not chosen. Some 70 comments, tests and messages name pages, and a small page on one topic is easy to find. Five pages were merged away, and two are new. |
