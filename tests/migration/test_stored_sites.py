@@ -2,13 +2,12 @@
 
 import json
 import re
-import tarfile
-from pathlib import Path
 
 import pytest
 
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.formats import FORMAT
+from tests.migration.stored_sites.unpack import stored_site
 from tests.runtime.bench import Bench, eventually, own_address, running, skerry
 
 CHANGED_BY_A_DELIVERY = ("state", "robot", "last_seen", "picked_up_at", "ended_at", "overdue")
@@ -18,9 +17,7 @@ class StoredSite(Bench):
     """It gets other ports, so that two runs of this test don't meet. Its disks keep the plan they had."""
 
     def __init__(self, version, into):
-        with tarfile.open(Path(__file__).with_name("stored_sites") / f"{version}.tar.xz") as archive:
-            archive.extractall(into, filter="data")
-        folder, (_, base) = SiteFolder(into / "site"), own_address()
+        folder, (_, base) = SiteFolder(stored_site(version, into)), own_address()
         text = re.sub(r':74(\d\d)"', lambda port: f':{base + int(port[1])}"', folder.draft_file.read_text())
         folder.draft_file.write_text(text)
         applied = skerry("plan", "apply", "--yes", "--accept", "site-stopped", "--site", folder.path)
@@ -39,7 +36,9 @@ def differences(stored, task, but=()):
     }
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize(
+    "version", ["0.1.0", "0.2.0", "0.3.0", pytest.param("0.4.0", marks=pytest.mark.main_job)]
+)
 def test_every_task_reads_as_before_and_each_open_one_is_delivered_once(tmp_path, version):
     with running(StoredSite(version, tmp_path)) as site:
         stored = {task["uid"]: task for task in json.loads((site.folder / "tasks.json").read_text())}

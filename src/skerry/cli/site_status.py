@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from skerry.cli.collector import collect_garbage_seldom
 from skerry.client import Alarm, Client, HubStatus, Reply, Robot, Station
 from skerry.client.alarms import some_of
 from skerry.client.site_problems import Trouble, duration_in_words, undated_in_words, wait_in_words
@@ -19,6 +20,7 @@ _LISTED = 10  # alarms of one kind, and chutes or destinations
 def read_hub(client: Client, induct: str | None) -> Reply:
     if induct is not None and induct not in client.transport.stations:
         raise BadInput(f"{induct}: the site has no such induct station")
+    collect_garbage_seldom()
     status = client.status(wait=induct is None)
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
