@@ -1,5 +1,7 @@
 """Vehicles on tracks that would wait for each other for good."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from skerry.induct.config import InductConfig
@@ -93,7 +95,8 @@ def test_two_that_each_want_the_place_of_the_other_do_not_wait_for_good():
 
 def test_a_ledger_allows_a_carrier_with_a_scanner_for_a_long_crawl():
     def late_s(setup):
-        context = NodeContext(0, setup.floor, 3.0, b"", None, None, None, None, None, setup.equipment)
+        plan_port = SimpleNamespace(crawls=False)
+        context = NodeContext(0, setup.floor, 3.0, b"", None, None, None, plan_port, None, setup.equipment)
         return TripAllowances(context, None, InductConfig(hosts=())).timer(0.0, 0.0).late_at
 
     tomls = TOML, TOML.replace("[scanner]", "")

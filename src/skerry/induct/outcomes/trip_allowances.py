@@ -189,7 +189,9 @@ class TripAllowances:
         if self._context.equipment.is_solid:
             trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
             pace = usual_pace(self._context.equipment, self._context.floor.cell_m, 0.0)
-            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s) + self._crawl_s
+            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s)
+        if self._crawl_s and not self._context.plan_port.crawls:  # `CarrierLeases.count` adds a plan's crawl
+            blocked_s += self._crawl_s
         overdue_s = trip_s + config.overdue_s
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)
