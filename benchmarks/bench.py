@@ -1,4 +1,4 @@
-"""The table and plots of docs/results.md: `make bench`, or `python benchmarks/bench.py --help`.
+"""Measures the main scenarios against their targets: `make bench`, or `python benchmarks/bench.py --help`.
 
 Each scenario runs as real processes, one run after another, so the machine should be quiet. With three
 seeds at full size that takes about two hours on 32 cores. A run's folder is OUT/SCENARIO-STRATEGY-SEED.
@@ -246,7 +246,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--out", type=_FOLDER, default="runs/bench", help="Where the runs go.")
 @click.option("--from", "earlier", type=_FOLDER, help="Run nothing: read the runs that are in this folder.")
 @click.option("--read", type=_FOLDER, default=ROOT / "scenarios", help="Where SCENARIO.toml is.")
-@click.option("--plots", "pictures", type=_FOLDER, default=ROOT / "docs", help="Where the plots go.")
+@click.option("--plots", "pictures", type=_FOLDER, help="Where the plots go. Default: beside the runs.")
 def main(
     seeds: list[int],
     scenarios: list[str],
@@ -254,7 +254,7 @@ def main(
     out: Path,
     earlier: Path | None,
     read: Path,
-    pictures: Path,
+    pictures: Path | None,
 ) -> None:
     measured = {}
     for scenario in scenarios:
@@ -275,7 +275,7 @@ def main(
     lines, met = table(measured, seeds)
     remarks = [f"- {note}" for scenario, runs in measured.items() for note in notes(scenario, runs)]
     click.echo("\n".join([*lines, "", *remarks]))
-    for path in draw(measured, pictures):
+    for path in draw(measured, pictures or earlier or out):
         click.echo(f"Drew {path}", err=True)
     sys.exit(0 if met else 1)
 

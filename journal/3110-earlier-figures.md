@@ -138,7 +138,7 @@ These are from commit 13cb8e3, and so are the plots. [Its journal entry](08a-sec
 | a station dies for good at peak (`benchmarks/dead_station.py`) | no task lost; the other stations refused work for 3.9 s at most |
 | *first version:* textbook CBBA (commit 23590be) on burst.toml | allocation p99 11.0, 7.1, 1.9 s; it breaks promises 3 and 4 |
 
-![Belt wait at peak](../docs/belt-wait.svg) ![Allocation time at peak](../docs/allocation.svg)
+![Belt wait at peak](3110-belt-wait.svg) ![Allocation time at peak](3110-allocation.svg)
 
 ### Limits
 
