@@ -170,6 +170,22 @@ def test_the_command_reads_a_file_as_a_spreadsheet_saves_it(site, hub, tmp_path)
     assert hub.task(a, "induct-0").state == "waiting"
 
 
+def test_a_whole_number_may_have_a_point_unless_it_could_mean_thousands(site, hub, tmp_path):
+    """A data frame writes a column that has an empty cell as fractions."""
+    a, b = new_ids(2)
+
+    def submit(lines):
+        (tmp_path / "tasks.csv").write_text(f"barcode,eject,priority,attempt\n{lines}")
+        return skerry("batch", "submit", tmp_path / "tasks.csv", "--site", site.folder, "--induct", "induct-0")
+
+    for cell in "2.5", "2.000":
+        assert f"attempt: '{cell}': expected a whole number" in submit(f"{a},eject-0,,{cell}\n").stderr
+    assert submit(f'{a},eject-0,3.0,\n{b},eject-0,,"2,00"\n').returncode == 0
+    tasks = hub.task(a, "induct-0"), hub.task(b, "induct-0")
+    assert [(task.priority, task.attempt) for task in tasks] == [(3, 1), (0, 2)]
+    hub.cancel_many(tasks)
+
+
 def run_batch(site, folder, action, text):
     (folder / "tasks.csv").write_text(text)
     ran = skerry(

@@ -70,3 +70,9 @@ def test_every_process_derives_the_same_layout():
     command = [sys.executable, "-m", "skerry", "layout", str(SCENARIOS / "small-chargers.map")]
     outputs = {subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": seed}) for seed in "12"}
     assert len(outputs) == 1
+
+
+def test_it_finds_an_example_map_as_init_does(tmp_path):
+    command = [sys.executable, "-m", "skerry", "layout", "bench.map"]
+    ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert ran.returncode == 0 and "induct-2" in ran.stdout

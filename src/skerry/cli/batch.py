@@ -43,6 +43,7 @@ _SYNONYMS = {
     "scannedat": "scanned_at",
 }
 _ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[0-9]{2,3}")  # what a spreadsheet makes of a long number
+_WHOLE_NUMBER = re.compile("([+-]?[0-9]{1,18})([.,]00?)?")  # 2.000 could mean two thousand
 _SHORT_OFFSET = re.compile(r"([+-][0-9]{2})([0-9]{2})?$")  # as PostgreSQL and strftime write a zone
 _WITH_SPACES = "with_spaces"  # in a change's line: the barcode, if the spaces around it are no strays
 
@@ -179,9 +180,9 @@ def _value(column: str, cell: str) -> object:
     try:
         match column:
             case "attempt" | "priority":
-                if not re.fullmatch("[+-]?[0-9]{1,18}", cell):
+                if not (number := _WHOLE_NUMBER.fullmatch(cell)):
                     raise ValueError("expected a whole number")
-                return int(cell)
+                return int(number[1])
             case "cutoff" | "scanned_at":
                 return datetime.fromisoformat(checked_time(_SHORT_OFFSET.sub(_in_full, cell)).upper())
             case "eject" | "requires":

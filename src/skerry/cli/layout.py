@@ -6,6 +6,7 @@ import click
 from msgspec.structs import replace
 
 from skerry.admin.crossing_review import review_crossings
+from skerry.admin.examples import or_example
 from skerry.admin.layout_drawing import LEGEND, as_svg
 from skerry.admin.layout_review import review
 from skerry.admin.site_floor import new_floor_file
@@ -57,15 +58,15 @@ def layout(
 ) -> None:
     """Draw a map's lanes, bays, blocks and parking, with each station's capacity and the bottlenecks.
 
-    MAP may be a LIF layout. The drawing depends only on the map, --berths and --line.
-    The other options are for the estimates.
+    MAP may be a LIF layout, or a file that `skerry examples` lists. The drawing depends only on the map,
+    --berths and --line. The other options are for the estimates.
     """
     if out and out.suffix.lower() != ".svg":
         raise BadInput(f"--out {out}: expected a name that ends in .svg")
     if out and crossings:
         raise BadInput("--crossings prints text, and can't be used with --out")
     lif = replace(lif, speed_m_s=timing["speed_m_s"])
-    floor, *_, notes = new_floor_file(map_path, lif, timing["cell_m"], inducts, ejects)
+    floor, *_, notes = new_floor_file(or_example(map_path), lif, timing["cell_m"], inducts, ejects)
     for note in notes:
         click.echo(note, err=True)
     try:
