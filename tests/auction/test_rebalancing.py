@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from skerry.auction.rebalancing.adverts import Adverts, RobotIntent, StationDemand, Unusable
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.rebalancing.demand import RateEstimator
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
+from skerry.auction.rebalancing.rate_estimator import RateEstimator
 from skerry.auction.rebalancing.rebalancer import Rebalancer
 from skerry.auction.trip_times import Trips
 from skerry.floors.floor import parse_floor
@@ -161,9 +161,31 @@ def test_any_bytes_are_survived_and_all_but_a_stations_demand_expires(heard: lis
 
 def test_a_rate_is_averaged_while_it_is_steady_and_a_jump_is_noticed_within_a_minute() -> None:
     estimator = RateEstimator(CONFIG.steady_s)
-    steady = [estimator.update(second % 20 == 0, 1.0, 0.08) for second in range(1000)]
+    steady = [estimator.update(second % 20 == 0, 1.0, [0.11]) for second in range(1000)]
     assert 0.04 < min(steady[500:]) < max(steady[500:]) < 0.07
-    assert [estimator.update(second % 4 == 0, 1.0, 0.08) for second in range(60)][-1] > 3 * 0.05
+    assert [estimator.update(second % 4 == 0, 1.0, [0.11]) for second in range(60)][-1] > 3 * 0.05
+
+
+def estimates_of(rates: list[float], estimators: list[RateEstimator], for_s: int) -> list[float]:
+    """Each station hears the others' last estimates."""
+    random, estimates = np.random.default_rng(for_s), [0.05] * len(rates)
+    for _ in range(for_s // 5):
+        for one, (rate, estimator) in enumerate(zip(rates, estimators, strict=True)):
+            estimates[one] = estimator.update(
+                random.poisson(5 * rate), 5.0, estimates[:one] + estimates[one + 1 :]
+            )
+    return estimates
+
+
+def test_belts_that_are_fed_evenly_learn_not_to_take_luck_for_a_new_rate() -> None:
+    estimators = [RateEstimator(CONFIG.steady_s) for _ in range(30)]
+    assert np.log(estimates_of([0.1] * 30, estimators, 600)).std() < 0.1
+    assert estimates_of([0.4] + [0.1] * 29, estimators, 90)[0] > 0.2
+
+
+def test_belts_that_are_fed_unevenly_keep_their_own_rates() -> None:
+    estimates = estimates_of([0.04, 0.2] * 15, [RateEstimator(CONFIG.steady_s) for _ in range(30)], 600)
+    assert np.mean(estimates[1::2]) > 3 * np.mean(estimates[::2])
 
 
 def test_an_intent_for_a_far_station_goes_everywhere_only_after_this_node_has_listened_for_it() -> None:

@@ -1,10 +1,4 @@
-"""A station's side of rebalancing: it estimates its rate of arrivals, counts its robots, and advertises both.
-
-A station at peak sees a parcel every 5 to 20 s, so any estimate is rough, and the long waits come where a
-rate has risen unnoticed. So the station keeps odds for a ladder of rates. This is the forward pass of a
-hidden Markov model: arrivals are Poisson, and now and then the rate is drawn afresh from around that of the
-other stations. A steady rate is thus averaged over a long time, and a jump is still noticed within a few
-parcels.
+"""A station's side of rebalancing: it advertises its rate of arrivals (`rate_estimator`) and its robots.
 
 The station advertises its rate and its waiting parcels as the robots that they call for (`load_sizes`).
 
@@ -17,26 +11,19 @@ import math
 from collections.abc import Sequence
 from statistics import fmean
 
-import numpy as np
-
 from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.auction.gossip import Publisher
-from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, RobotIntent, StationDemand
+from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.charge_price import ChargePrice
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.load_sizes import LoadSizes
+from skerry.auction.rebalancing.rate_estimator import RateEstimator
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
 from skerry.auction.trip_times import Trips, nearest
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
-_RATES = np.geomspace(0.0025, 0.5, 24)
-_LOG_RATES = np.log(_RATES)
-_SPREAD = 0.55
-"""How far stations are expected to differ: the standard deviation of the logarithm of their rates."""
-_BATCH = 3
-"""More arrivals than this at once are a batch, which says little of the rate."""
 _COUNT_EVERY_S = 0.5
 _FEW = 2
 _WAITING_RENEW_S = 3.0
@@ -49,23 +36,6 @@ _LEAST_REGION = 4.0
 """In stations. A lone station's own shortage is in its values already, and must not count twice."""
 _MOST_LOG_WEIGHT = 0.7
 """Or a deep belt, which no number of robots could shorten, would draw them all to its region."""
-
-
-class RateEstimator:
-    def __init__(self, steady_s: float) -> None:
-        self._steady_s = steady_s
-        self._evidence = np.ones(_RATES.size)
-        """The odds of each rate relative to the prior, so that the prior may move under them."""
-
-    def update(self, arrivals: int, elapsed_s: float, usual_rate: float) -> float:
-        """Takes the arrivals since the last update, and returns the expected rate."""
-        deviations = (_LOG_RATES - math.log(usual_rate)) / _SPREAD + _SPREAD / 2
-        prior = (1 + deviations**2 / 8) ** -4.5  # Student's t: one station may have many times the usual rate
-        prior /= prior.sum()
-        evidence = self._evidence * np.exp(min(arrivals, _BATCH) * _LOG_RATES - _RATES * elapsed_s)
-        steady = math.exp(-elapsed_s / self._steady_s)
-        self._evidence = evidence * (steady / (evidence @ prior)) + (1 - steady)
-        return float((self._evidence * prior) @ _RATES)
 
 
 class DemandAdvertiser:
@@ -181,12 +151,12 @@ class DemandAdvertiser:
         demands = self._adverts.demands
         others = [demands[induct] for induct in self._near[1:] if induct in demands]
         size = self.loads.usual
-        usual_rate = size * fmean([USUAL_RATE, *(other.rate for other in others)])
+        rates = [size * other.rate for other in others if not other.is_blocked]
         capabilities = list(map(self._context.capabilities.of, docked))
         demand = StationDemand(
             self._me,
             self._adverts.next_stamp_s(self._me, logical_now_s),
-            self._estimator.update(self._arrivals, elapsed_s, usual_rate) / size,
+            self._estimator.update(self._arrivals, elapsed_s, rates) / size,
             surplus=len(docked) - wanted,
             waited_s=max((parcel.waited_s for parcel in parcels), default=0.0),
             docked=len(docked),
