@@ -26,6 +26,7 @@ _REVIEWS_TO_GO, _LONGEST_REVIEW_S = 8, 6.0
 """What a loaded robot plans matters little until it is nearly free. So its reviews are an eighth of that time
 apart. So are an empty robot's on a long drive, as long as it still looks round in time."""
 _LONGEST_EMPTY_REVIEW_S = 2.0
+_HEAD_OF_THE_LINE = 2  # its place, since the berths have the first
 
 
 def _review_gap_s(availability: Availability, age_s: float, slowness: float) -> float:
@@ -72,6 +73,26 @@ class DefaultBidder(BidderSteps):
     @property
     def is_awaited(self) -> bool:
         return bool(self._bundle.claims())
+
+    @property
+    def is_behind_a_silent_robot(self) -> bool:
+        """A robot that can't hear its station either is probably deaf itself."""
+        me, goal = self._context.me, self.goal
+        if goal is None or self._availability is None:
+            return False
+        place = self._planner.place(self._availability)
+        if place <= _HEAD_OF_THE_LINE or not (self._hears(goal) and goal in self._table.listings):
+            return False
+        others = [one for one in self._adverts.inbound(goal).values() if one.robot != me]
+        # The robot ahead may have moved up just before it stopped, and not have said so.
+        ahead = [one for one in others if one.place == place - 1] or [
+            one for one in others if one.place == place
+        ]
+        return bool(ahead) and not any(self._hears(one.robot) for one in ahead)
+
+    def _hears(self, node: NodeId) -> bool:
+        neighbours = self._gossip.neighbours
+        return neighbours.is_strong(node) or neighbours.weak.find(node) > 0
 
     def _think(self, now: float, logical_now_s: float) -> None:
         bundle = self._bundle

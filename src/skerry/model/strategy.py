@@ -4,8 +4,8 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `waiting_in_vain`, `take_reports` and
-`award_among`.
+`dock_sync`, `is_awaited`, `is_behind_a_silent_robot`, `told_to_rest_at`, `fleet_halted`, `waiting_in_vain`,
+`take_reports` and `award_among`.
 docs/research.md has a worked example.
 """
 
@@ -90,6 +90,12 @@ class Bidder(Participant, Protocol):
     def is_awaited(self) -> bool:
         """Whether a parcel is known to wait for it at its goal. If so, a solid robot is quicker to take the
         one ahead of it in a line for dead."""
+        return False
+
+    @property
+    def is_behind_a_silent_robot(self) -> bool:
+        """Whether a parcel waits at its goal, and the robot ahead of it in that line is no longer heard. If
+        so, it passes that robot at once."""
         return False
 
     def on_availability(self, availability: Availability, now: float) -> None:

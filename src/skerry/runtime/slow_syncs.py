@@ -97,6 +97,10 @@ class BidderBesideSyncs(Bidder):
     def is_awaited(self) -> bool:
         return self._bidder.is_awaited
 
+    @property
+    def is_behind_a_silent_robot(self) -> bool:
+        return self._bidder.is_behind_a_silent_robot
+
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         return self._bidder.step(max(now, self._stepped_at), frames)
 

@@ -5,7 +5,8 @@ the tail stays taken too, the line is full, and it rests nearby and tries again.
 
 In a line it moves up, and drives round nobody. But if it is awaited, and the line has not moved for longer
 than a berth's turn takes, the robot ahead may be dead, and it tries to pass. Those further back wait
-longer, so the first to try is the one just behind the dead robot.
+longer, so the first to try is the one just behind the dead robot. One that is told that the robot ahead has
+fallen silent passes it at once.
 """
 
 from math import inf
@@ -31,6 +32,7 @@ _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
 _AT_THE_TAIL_S = 2.0
 _HELD_IN_A_LANE_S = 3.0  # by through traffic, before a robot can leave its berth
 _FURTHER_BACK_S = 1.0
+_LOOK_IN_LINE_S = 1.0  # a vehicle that stands may report nothing, and no news of a parcel wakes a navigator
 _UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
 _IDLE_TURN_S = (25.0, 35.0)
 _IDLE_IN_A_LANE_S = (8.0, 12.0)
@@ -165,7 +167,8 @@ class Visit(Errand):
         still_at = driver.moved_at + cycle_s(1, pace) + pace.drive_s(1)
         still_at += 0.0 if self._bay.is_off_the_road else _HELD_IN_A_LANE_S
         wanted_at = min(self._awaited_at + pace.handling_s + pace.drive_s(1), driver.moved_at + _UNAWAITED_S)
-        if driver.is_past(max(still_at, wanted_at) + place * _FURTHER_BACK_S):
+        driver.is_past(driver.now + _LOOK_IN_LINE_S)
+        if self.turns.passes or driver.is_past(max(still_at, wanted_at) + place * _FURTHER_BACK_S):
             self._context.recorder.count("robot_passed_in_line")
             self._passes_from, self._awaited_at = driver.here, inf
             driver.obstacles.take_to_stay(blocker, driver.now)

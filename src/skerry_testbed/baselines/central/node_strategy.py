@@ -93,6 +93,10 @@ class CentralBidder(_NoDockSync):
         return self._assignment.charger
 
     @property
+    def is_behind_a_silent_robot(self) -> bool:
+        return False
+
+    @property
     def is_awaited(self) -> bool:
         return self._assignment.task_key is not None
 
