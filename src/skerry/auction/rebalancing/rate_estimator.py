@@ -64,4 +64,4 @@ class RateEstimator:
 def _density(offsets: np.ndarray, spread: float) -> np.ndarray:
     """Of the rates whose logarithms are so far from that of the mean rate."""
     deviations = offsets / spread + spread / 2
-    return (1 + deviations**2 / _FREEDOM) ** (-(_FREEDOM + 1) / 2) / spread
+    return np.asarray((1 + deviations**2 / _FREEDOM) ** (-(_FREEDOM + 1) / 2) / spread)
