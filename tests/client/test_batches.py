@@ -175,8 +175,8 @@ def test_a_whole_number_may_have_a_point_unless_it_could_mean_thousands(site, hu
     a, b = new_ids(2)
 
     def submit(lines):
-        (tmp_path / "tasks.csv").write_text(f"barcode,eject,priority,attempt\n{lines}")
-        return skerry("batch", "submit", tmp_path / "tasks.csv", "--site", site.folder, "--induct", "induct-0")
+        (path := tmp_path / "tasks.csv").write_text(f"barcode,eject,priority,attempt\n{lines}")
+        return skerry("batch", "submit", path, "--site", site.folder, "--induct", "induct-0")
 
     for cell in "2.5", "2.000":
         assert f"attempt: '{cell}': expected a whole number" in submit(f"{a},eject-0,,{cell}\n").stderr
