@@ -73,7 +73,7 @@ class Clearance:
         """Whether some of these vehicles can't get to the ends of their paths, in whatever order they move.
         One that gets there is taken to be gone. A search that grows too long finds no lock."""
         steps = [self.along(path) for path in paths]
-        states, seen = [tuple((one, 0) for one in range(len(paths)))], set()
+        states, seen = [tuple((one, 0) for one in range(len(paths)))], set[_State]()
         while states:
             if not (state := _without_the_free(states.pop(), paths, steps)) or len(seen) > _MOST_STATES:
                 return False
