@@ -17,6 +17,7 @@ from skerry.model.equipment import MOST_LOAD_POSITIONS
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.net.dock import UNLOADING_TURN_S
 
 # A robot states its speed, and either extreme makes a trip endless.
@@ -29,6 +30,8 @@ _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 _BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
 _PERIODS = 4  # of the slowest light, since a carrier may miss some greens
+# Where no station hears it, a vehicle with a scanner crawls after a restart, and so do those behind it.
+_CRAWL_M, _LONGEST_CRAWL_S = 100.0, 900.0
 
 _COMPANIONS_MAX = MOST_LOAD_POSITIONS - 1
 
@@ -48,6 +51,9 @@ class TripAllowances:
         if context.equipment.is_solid:
             period_s = passages_of(context.floor, context.equipment).longest_period_s(context.handling_s)
             self._at_lights_s = _PERIODS * period_s
+        self._crawl_s = 0.0
+        if context.equipment.scanner:
+            self._crawl_s = min(_CRAWL_M / SafeSpeeds.of(context.equipment).crawl_m_s, _LONGEST_CRAWL_S)
 
     def first_timer(self, row: Row, companions: Sequence[Row], now: float) -> CarrierTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
@@ -83,6 +89,11 @@ class TripAllowances:
         longest_s = max(way_s(start, *order, row.eject) for order in permutations(chutes[:_COMPANIONS_MAX]))
         stops_s = len(companions) * context.handling_s + len(set(chutes) - {row.eject}) * ASK_NEXT_DOOR_S
         return longest_s - way_s(start, row.eject) + stops_s + self._config.dwell_s * has_room
+
+    def planned_m(self, row: Row, companions: Sequence[Row]) -> float:
+        """No less than its carrier drives from its belt to its chute, by way of the others of its tour."""
+        tour_s = self._companions_s(self._ledger.owner, row, companions)
+        return (self.drive_s(row) + tour_s) * self._speed_m_s(row)
 
     def rest_of_tour_s(self, row: Row, companions: Sequence[Row], start: NodeId) -> float:
         return self._companions_s(start, row, list(filter(is_aboard, companions)))
@@ -179,6 +190,8 @@ class TripAllowances:
             trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
             pace = usual_pace(self._context.equipment, self._context.floor.cell_m, 0.0)
             blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s, self._at_lights_s)
+        if self._crawl_s and not self._context.plan_port.crawls:  # `CarrierLeases.count` adds a plan's crawl
+            blocked_s += self._crawl_s
         overdue_s = trip_s + config.overdue_s
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)
