@@ -41,7 +41,7 @@ VIRTUAL_TIME := $(addprefix tests/,auction baselines checker eject fuzz grants i
 	site_plan test_compiled.py traffic transfer vehicles/test_shared_floor.py world)
 # The full tests here run large fleets, compile, or have limits in real time.
 DEMANDING := $(addprefix tests/,cli/test_installing.py dashboard drivers/test_whole_hall.py process \
-	runtime/test_day.py vehicles/test_shared_site.py)
+	runtime/test_day.py runtime/test_mirrors_and_zones.py vehicles/test_shared_site.py)
 without = $(addprefix --ignore=,$(1))
 with_own_cores = --own-cores -n $$((($$(nproc) + $(1) - 1) / $(1)))
 RESULTS := runs/tests

@@ -28,12 +28,13 @@ On fresh clones, with two cores of a busy machine, as a user with no rights and 
 
 - The tests on virtual time, quick or full, are one pool at the lowest priority from the start. It has gained the models of grants and the simulations of pilots and traffic, each of which used to hold eight cores that were meant for tests in real time.
 - The six tests in plain Python run beside them, and only their four files are collected.
-- The tests in real time follow each other: the ordinary ones together, 73 full ones with four cores each, 20 demanding ones with eight, and the two that run alone.
+- The tests in real time follow each other: the ordinary ones together, 71 full ones with four cores each, 22 demanding ones with eight, and the two that run alone.
 
 `--dist worksteal` gives each worker one stretch of the list. So the long tests are dealt out to the heads of those stretches, and the short ones keep their order and their shared fixtures.
 `--dist load` with the longest first was not built: it hands the two longest to one worker, and makes every worker set up every module's fixtures.
 
 Four cores are ample for a small site. With only half a core each, 61 of 62 such tests passed, in 3,400 s together. The other left a retired station's task waiting for 90 s, in `test_once_a_running_site_has_zones_the_loss_of_one_stops_no_other_belt`.
+That was not traced. Its ledger changed replicas again just after the takeover, and `CarrierLeases.on_stall` adds `give_up_s` to every timer after a short stall, which would explain it. That file's two full tests keep their eight cores.
 
 The whole CI had not been timed when this was written, and no change's gain was measured by itself. Most other full tests have no recorded duration until `make durations` has been run after one.
 
