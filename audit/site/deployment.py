@@ -108,6 +108,8 @@ class Site:
         positions: dict[str, int] | None = None,
         places: dict[str, list[int]] | None = None,
         steers_round: bool = True,
+        floor: Sequence[str] = (),
+        data_sheet: str = "",
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
@@ -115,6 +117,7 @@ class Site:
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
         `vehicles` has the `[vehicle]` tables of robots that carry real parcels. The hall notes their lifts.
         `controllers` has stations' `[belt]` and `[chute]` tables, and `positions` counts load positions.
+        `floor` has the rows of a map of its own, and `data_sheet` the lines of `[equipment]`.
         """
         self.release, self.has_parcels = release, bool(vehicles)
         self.positions = positions or {}
@@ -147,8 +150,9 @@ class Site:
         _run("nft", "-f", "-", text=_FILTER)
         width = max(12, 2 * inducts, 4 * ejects)
         rows = [("E." * inducts).ljust(width, "."), *["." * width] * 3, ("S..." * ejects).ljust(width, ".")]
+        rows = list(floor) or rows
         (self.work / "m.map").write_text(
-            f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
+            f"type octile\nheight {len(rows)}\nwidth {len(rows[0])}\nmap\n" + "\n".join(rows) + "\n"
         )
         init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
         init += ["--belt", belt] * (belt != "any")
@@ -183,8 +187,8 @@ class Site:
             + f"\n[robot]\neject_patience_s = {self.rules['give_up_s']}\n",
         )
         self.edit("handling_s = 3.0", "handling_s = 1.0")
-        if vehicles and steers_round:
-            self.edit(r"\[robot\]", "[equipment]\nsteers_round = true\n\n[robot]")
+        if equipment := "steers_round = true\n" if vehicles and steers_round else data_sheet:
+            self.edit(r"\[robot\]", f"[equipment]\n{equipment}\n[robot]")
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}

@@ -50,15 +50,18 @@ class Vehicle:
         self._actions: list[Message] = []
         self._lift: Message | None = None
         self._lift_ends = self._gap_ends = self._reported_at = 0.0
-        self._header_id = 0
+        self._header_id, self._is_violated = 0, False
         self.errs_once = False  # its next drop with another parcel aboard lets go of that one
         self._client = Client(CallbackAPIVersion.VERSION2)
         self._client.on_connect = self._greet
         self._client.on_message = self._hear
 
-    def run(self) -> None:
+    def connect(self) -> None:
         self._client.connect_async(CLIENTS)
         self._client.loop_start()
+
+    def run(self) -> None:
+        self.connect()
         while True:
             time.sleep(_STEP_S)
             with self._hall.lock:
@@ -105,6 +108,12 @@ class Vehicle:
             self._client.subscribe(f"uagv/v2/acme/{self._robot}/{topic}")
         self._publish("connection", {"connectionState": "ONLINE"}, retain=True)
 
+    def _is_driving(self) -> bool:
+        return bool(self._nodes and not self._lift)
+
+    def _velocity_m_s(self) -> float:
+        return self._speed_m_s * self._is_driving()
+
     def _report(self) -> None:
         self._header_id, self._reported_at = self._header_id + 1, time.time()
         if time.time() < self._gap_ends:
@@ -118,13 +127,13 @@ class Vehicle:
             "actionStates": [
                 {key: one[key] for key in ("actionId", "actionType", "actionStatus")} for one in self._actions
             ],
-            "driving": bool(self._nodes and not self._lift),
-            "velocity": {"vx": self._speed_m_s * bool(self._nodes and not self._lift), "vy": 0.0},
+            "driving": self._is_driving(),
+            "velocity": {"vx": self._velocity_m_s(), "vy": 0.0},
             "operatingMode": "AUTOMATIC",
             "errors": [],
             "agvPosition": position | {"positionInitialized": True},
             "batteryState": {"batteryCharge": 90.0, "charging": False},
-            "safetyState": {"eStop": "NONE", "fieldViolation": False},
+            "safetyState": {"eStop": "NONE", "fieldViolation": self._is_violated},
         }
         loads = [
             ({"loadId": one.barcode} if self._sensor == "barcode" else {})
@@ -135,23 +144,28 @@ class Vehicle:
         self._publish("state", self._order | state | ({} if self._sensor == "none" else {"loads": loads}))
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
-        body = json.loads(message.payload)
         with self._hall.lock:
-            if "nodes" in body:
-                self._take(body)
-            for action in body.get("actions", ()):
-                if action["actionType"] == "cancelOrder":
-                    self._cancel()
-                self._actions.append(action | {"actionStatus": "FINISHED"})
-            self._report()
+            self._obey(json.loads(message.payload))
+
+    def _obey(self, body: Message) -> None:
+        if "nodes" in body:
+            self._take(body)
+        for action in body.get("actions", ()):
+            self._begin(action)
+        self._report()
+
+    def _begin(self, action: Message) -> None:
+        if action["actionType"] == "cancelOrder":
+            self._cancel()
+        self._actions.append(action | {"actionStatus": "FINISHED"})
 
     def _take(self, order: Message) -> None:
         is_update = order["orderId"] == self._order["orderId"]
         if order["orderUpdateId"] <= self._order["orderUpdateId"] if is_update else self._nodes or self._lift:
             return
         nodes, speeds = order["nodes"][is_update:], [edge.get("maxSpeed") for edge in order["edges"]]
-        for node, speed in zip(order["nodes"][1:], speeds, strict=True):
-            node["speed"] = speed
+        for node, edge in zip(order["nodes"][1:], order["edges"], strict=True):
+            node["speed"], node["in_reverse"] = edge.get("maxSpeed"), abs(edge.get("orientation", 0)) > 1
         if speeds:
             is_released = all(node["released"] for node in nodes)
             self._hall.record.add("order_taken", robot=self._robot, speeds=speeds, is_released=is_released)
@@ -181,15 +195,21 @@ class Vehicle:
         self._at += way * min(1, self._speed_m_s * _STEP_S / abs(way)) if way else 0
         if abs(way) > 0.01:
             self._theta = cmath.phase(way)
-            if time.time() > self._noted_at + 0.3:
-                self._noted_at = time.time()
-                self._hall.record.add("drove", **self.whereabouts())
+            self._note_drive()
         if abs(way) > self._speed_m_s * _STEP_S:
             if self._dice.random() < self._mishaps / 60:
                 self._shake()
             return
         self._theta = node["nodePosition"].get("theta", self._theta)
-        self._nodes.pop(0)
+        self._arrive()
+
+    def _note_drive(self) -> None:
+        if time.time() > self._noted_at + 0.3:
+            self._noted_at = time.time()
+            self._hall.record.add("drove", **self.whereabouts())
+
+    def _arrive(self) -> None:
+        node = self._nodes.pop(0)
         self._order |= {"lastNodeId": node["nodeId"], "lastNodeSequenceId": node["sequenceId"]}
         for action in node["actions"]:
             action["actionStatus"] = "RUNNING"

@@ -22,6 +22,7 @@ from audit.site.checks import (
     stations,
     syncs,
     tasks,
+    traffic,
     write_offs,
 )
 from audit.site.checks.evidence import (
@@ -98,8 +99,11 @@ def judged_record(events: list[Event]) -> Judge:
         fleet_orders.check_saved,
         fleet_orders.check_standstills,
         fleet_orders.check_nothing_is_given_up,
+        fleet_orders.check_reach,
         fleet_orders.check_dispatches,
         fleet_orders.check_traffic_control,
+        traffic.check_contacts,
+        traffic.check_stands,
         archives.check_archives,
         archives.check_traces,
         archives.check_reports,

@@ -102,6 +102,12 @@ def test_a_carrier_is_not_given_up_in_a_pause(pauses, promises):
     assert new(site([PICK, LEAVES, *pauses], "undeliverable", "carrier_lost")) == promises
 
 
+@pytest.mark.parametrize(("looked_at", "promises"), [(85, set()), (70, {"F9"})])
+def test_a_carrier_far_from_a_paused_place_is_given_up(looked_at, promises):
+    middle = [PICK, LEAVES, PAUSED | AISLE, line(looked_at, "out_of_reach", task=TASK)]
+    assert new(site(middle, "undeliverable", "carrier_lost")) == promises
+
+
 @pytest.mark.parametrize(
     ("reason", "promises"), [("unconfirmed", set()), ("carrier_lost", {"C7", "C10", "P1"})]
 )

@@ -15,7 +15,7 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSRPDTAGNMF", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14, 9, 6, 7), strict=True)
+    for letter, count in zip("BCOSRPDTAGNMF", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14, 10, 6, 9), strict=True)
     for n in range(1, count + 1)
 ]
 # A starved machine can break these.

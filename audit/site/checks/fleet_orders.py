@@ -83,15 +83,23 @@ def check_standstills(judge: Judge) -> None:
 
 def check_nothing_is_given_up(judge: Judge) -> None:
     """No parcel that is still on a belt or a deck ends in a pause, for want of a robot or of its carrier."""
+    far = {one["task"] for one in judge.of["out_of_reach"]}
     for place, writes in _writes(judge).items():
         reasons = ["carrier_lost", "no_robot", *([] if place else ["chute_full", "eject_down"])]
         for pause in (one for one in writes if one["on"] and acknowledged(one)):
             began, until = pause["t"] + _TO_STOP_S, _stands_until(pause, writes)
             for task in judge.tasks.values():
-                if task.saved_by < until and began < (ended := judge.ended_at(task)):
+                if task.name not in far and task.saved_by < until and began < (ended := judge.ended_at(task)):
                     has_left = any(one["action"] == "drop" and one["t"] < ended for one in task.lifts)
                     is_given_up = ended < until and task.reason in reasons and not has_left
                     judge.case("F4", not is_given_up, ended, f"ended {task.reason} in a pause", task.name)
+
+
+def check_reach(judge: Judge) -> None:
+    """The story has left that task's carrier dead, far from the paused place, for well over `give_up_s`."""
+    for one in judge.of["out_of_reach"]:
+        has_ended = judge.tasks[one["task"]].ended_by <= one["t"]
+        judge.case("F9", has_ended, one["t"], "is still open, for a pause far away", one["task"])
 
 
 def check_dispatches(judge: Judge) -> None:

@@ -8,8 +8,9 @@ from typing import Any
 
 from audit.site.clients import Request, Writer, drain, send
 from audit.site.controllers import BeltController, ChuteController, Controller, controller_table
-from audit.site.deployment import Backup
+from audit.site.deployment import REAL_TIMERS, Backup
 from audit.site.hall import Hall
+from audit.site.scanner_vehicle import DATA_SHEET
 from audit.site.stand_worker import StandWorker
 from audit.site.stories.random_faults import Nemesis
 from audit.site.stories.stage import Stage, inducts, need, story
@@ -20,6 +21,17 @@ _MIXED = {"robot-0": 4, "robot-1": 3, "robot-2": 2, "robot-3": 1}
 _PLACES = {"workshop": [9, 0, 11, 1], "aisle": [7, 3, 11, 4]}  # eject-2 is in the aisle
 _FAULTS_IN_TOURS = ["robot", "station", "both", "vehicle", "stop", "cut", "fleet"]
 _FAULTS_IN_TOURS += ["no file", "old file", "station's file"]
+_ROOMY_FLOOR = [
+    "..E...E...E.....",
+    "...............P",
+    "...............P",
+    "...............P",
+    "................",
+    "....@@...@@....P",
+    "...............P",
+    "...............P",
+    "..S...S...S.....",
+]
 
 
 class _Operator:
@@ -119,13 +131,12 @@ def _open(
     stations = inducts(*range(max(stage.size, 3)))
     chutes = [f"eject-{number}" for number in range(counters)]
     tables = {station: controller_table(station) for station in stations + chutes}
+    settings = {"positions": _MIXED, "places": _PLACES} | settings
     broker, hall, vehicles = open_hall(
         stage,
         sensor,
         mishaps,
         stand_ins=0,
-        positions=_MIXED,
-        places=_PLACES,
         controllers=tables,
         queue=6,
         **settings,
@@ -166,6 +177,31 @@ def bundles_and_pauses_under_faults(stage: Stage) -> None:
 def piloted_bundles_under_faults(stage: Stage) -> None:
     """The plan has the traffic control that `skerry plan apply` gives it."""
     _run(stage, _BeltsAndOrders, pause_s=14, steers_round=False)
+
+
+def _with_scanners(stage: Stage) -> dict[str, Any]:
+    """Six vehicles with bodies and two positions each. They drive at a real pace, so timers are real too."""
+    stage.timers, stage.size = REAL_TIMERS, 3
+    return {
+        "floor": _ROOMY_FLOOR,
+        "starts": [complex(2 * number + 1, -4) for number in range(6)],
+        "positions": {f"robot-{number}": 2 for number in range(6)},
+        "places": {"workshop": [15, 1, 15, 3], "aisle": [9, 7, 12, 8]},
+        "data_sheet": DATA_SHEET,
+        "steers_round": False,
+        "pause_s": 20,
+    }
+
+
+@story("M1", "F7")
+def scanners(stage: Stage) -> None:
+    _open(stage, **_with_scanners(stage))
+    time.sleep(stage.seconds)
+
+
+@story("M1", "F7")
+def scanners_under_faults(stage: Stage) -> None:
+    _run(stage, _BeltsAndOrders, **_with_scanners(stage))
 
 
 def _restart_the_stopped(stage: Stage, vehicles: list[Vehicle]) -> None:
@@ -276,6 +312,26 @@ def long_pauses(stage: Stage) -> None:
 
     operator.pause_for(None, lose_power)
     operator.pause_for("aisle", lambda: time.sleep(lasts_s))
+
+
+@story("F4")
+def a_far_place_is_paused(stage: Stage) -> None:
+    """A plan tries to rename it. Then a carrier dies 50 m away from it, and stays dead."""
+    floor = [row.ljust(60, ".") for row in ("E.E.E", "", "", "", "S...S...S")]
+    site, warehouse, writer = stage.open(3, floor=floor, places={"store": [57, 0, 59, 1]})
+
+    def rename_and_kill() -> None:
+        site.edit("store = ", "depot = ")
+        site.command("plan", "apply", "--yes", promise="F8", expect=[1, 2], undone="paused:store")
+        site.edit("depot = ", "store = ")
+        parcel = stage.save(writer, "induct-0", "eject-2")
+        need(warehouse.wait_for(parcel, ["picked_up"], 60), "no pickup")
+        site.kill(carrier := warehouse.read(parcel)[1]["robot"])
+        warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 40)
+        site.record.add("out_of_reach", task=parcel.name)
+        site.start(carrier)
+
+    _Operator(stage).pause_for("store", rename_and_kill)
 
 
 @story("M1", "F6")

@@ -9,6 +9,7 @@ from typing import Any
 
 from audit.site.deployment import CLIENTS, REAL_TIMERS
 from audit.site.hall import Hall
+from audit.site.scanner_vehicle import ScannerVehicle, run_floor
 from audit.site.stand_worker import StandWorker
 from audit.site.stories.bystanders import outlast
 from audit.site.stories.random_faults import Nemesis
@@ -70,14 +71,19 @@ class HallNemesis(Nemesis):
 
 
 def open_hall(
-    stage: Stage, sensor: Sensor = "load", mishaps: float = 0.0, stand_ins: int = 1, **rules: Any
+    stage: Stage,
+    sensor: Sensor = "load",
+    mishaps: float = 0.0,
+    stand_ins: int = 1,
+    **rules: Any,
 ) -> tuple[subprocess.Popen[bytes], Hall, list[Vehicle]]:
-    tables = {
-        robot: vehicle_table(robot, sensor, rules.get("positions", {}).get(robot, 1)) for robot in _ROBOTS
-    }
+    """With `starts`, the vehicles have bodies and scanners, and begin there."""
+    starts = rules.pop("starts", ())
+    positions = rules.get("positions") or dict.fromkeys(_ROBOTS, 1)
+    tables = {robot: vehicle_table(robot, sensor, count) for robot, count in positions.items()}
     site, warehouse, _ = stage.open(
         max(stage.size, 3),
-        robots=len(_ROBOTS) + stand_ins,
+        robots=len(tables) + stand_ins,
         vehicles=tables,
         chute_full_s=_CHUTE_FULL_S,
         **rules,
@@ -88,7 +94,14 @@ def open_hall(
     )
     broker = subprocess.Popen(["mosquitto", "-c", settings], stderr=subprocess.DEVNULL)
     hall = Hall(site)
-    vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, sensor) for robot in _ROBOTS]
+    if starts:
+        solid = {
+            robot: ScannerVehicle(hall, robot, warehouse.fork(), sensor, at)
+            for robot, at in zip(tables, starts, strict=True)
+        }
+        warehouse.spawn(run_floor, hall, solid)
+        return broker, hall, [*solid.values()]
+    vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, sensor) for robot in tables]
     for vehicle in vehicles:
         warehouse.spawn(vehicle.run)
     return broker, hall, vehicles
