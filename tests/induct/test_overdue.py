@@ -704,3 +704,22 @@ def test_a_moment_without_commits_does_not_renew_all_patience(monkeypatch, from_
     monkeypatch.setattr(Replica, "recommit_header", with_gaps)
     site.run(30)
     assert site.outcome("p", FIRST) == "induct_retired"
+
+
+@pytest.mark.parametrize("stalled_s", [0, 4])
+def test_a_stall_does_not_put_off_the_end_of_a_parcel_that_no_robot_was_given(stalled_s: int) -> None:
+    """Bug 3204."""
+    site = FakeSite(6, robots=0)
+    site.submit("p")
+    site.crash(HOME)
+    site.run(5)
+    assert site.ask(FIRST, "retire", HOME).code is StatusCode.OK
+    site.run(5)
+    others = site.inducts[2:]
+    for station in others:
+        site.pause(station)
+    site.run(stalled_s)
+    for station in others:
+        site.resume(station)
+    site.run(40)
+    assert site.outcome("p", FIRST) == "induct_retired"

@@ -158,7 +158,10 @@ class CarrierLeases:
         """The ledger has committed nothing for so long."""
         give_up_s = self._config.give_up_s
         for task, timer in self.timers.items():
-            if stalled_s >= give_up_s and not timer.away_s and (row := self._ledger.rows.get(task)):
+            row = self._ledger.rows.get(task)
+            if row is None or not (row.picked or row.permits or row.carrier != NOBODY):
+                continue  # it is on a retired station's belt, so no carrier can have been held up
+            if stalled_s >= give_up_s and not timer.away_s:
                 timer.away_s = self._away_s(row)
             if timer.missed_s < self._summed_patience_s:
                 timer.extend(now + max(give_up_s, timer.away_s, timer.reach_s or 0.0))
