@@ -1,6 +1,7 @@
 """Stations advise robots of chains and swaps that no robot would begin by itself."""
 
 import itertools
+import math
 from random import Random
 from unittest.mock import Mock
 
@@ -13,8 +14,10 @@ from skerry.auction.rebalancing.adviser import Adviser, slots_of
 from skerry.auction.rebalancing.assignment import cheapest_columns
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.rebalancing.supply import SupplyView
 from skerry.auction.trip_times import nearest
 from skerry.floors.floor import parse_floor
+from skerry.model.equipment import Equipment, TrafficSettings
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 
@@ -46,6 +49,16 @@ def advice(*robots, surpluses=(0, 0, 0), age_s=0.0, **fields):
     adviser.advise(NOW_S)
     sent = publisher.advertise.call_args
     return dict(MOVE.iter_unpack(sent.args[0][HEAD.size :])) if sent else {}
+
+
+def test_solid_robots_get_no_advice_and_do_not_wait_for_any() -> None:
+    context, config = Member(Rig(floor=WALL), B).context, RebalancingConfig(advised_crowd=0)
+    adverts = Adverts(WALL, Random(1))
+    for equipment, is_advised in ((Equipment(), True), (Equipment(traffic=TrafficSettings()), False)):
+        context.equipment = equipment
+        view = SupplyView(context, adverts, config)
+        assert view.is_advised(view.outlook(StationDemand(B, NOW_S, 0.05, 0), 1.0, NOW_S)) is is_advised
+        assert (Adviser(context, Mock(), adverts, Mock(), config).due_s < math.inf) is is_advised
 
 
 def test_two_robots_that_would_pass_each_other_swap_their_goals() -> None:

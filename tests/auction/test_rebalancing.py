@@ -225,9 +225,9 @@ def test_a_robot_to_which_the_other_station_always_seems_nearer_soon_keeps_to_on
     assert targets[1] == OTHER_INDUCT and len(set(targets[4:])) == 1
 
 
-def test_what_lanes_add_to_a_solid_robots_drive_is_added_to_its_other_drives() -> None:
+def test_what_lanes_add_to_a_solid_robots_drive_is_added_to_its_other_drives_with_the_turn() -> None:
     context = Member(Rig(), 0).context
     context.equipment = Equipment(traffic=TrafficSettings())
     trips = Trips(context, MIDDLE, 0.0, 10.0)
     trips.correct(INDUCT, 25.0)
-    assert trips.drive_s(OTHER_INDUCT) == pytest.approx(25.0)
+    assert (trips.drive_s(INDUCT), trips.drive_s(OTHER_INDUCT)) == pytest.approx((25.0, 25.0 + 5.0))

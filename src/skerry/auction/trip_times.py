@@ -7,6 +7,7 @@ from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Stay
 
 _FIRST_INDUCT = int(Kind.INDUCT)
+_TURNING_ROUND_S = 5.0
 _FURTHER_SHARE = 0.5
 """A further parcel lengthens a tour by about this share of the drive that it would need by itself."""
 
@@ -39,9 +40,11 @@ class Trips:
     def correct(self, induct: NodeId, drive_s: float) -> None:
         """Replaces the estimate of one drive, which is for a start from rest, by a better one.
 
-        What lanes and lines add to a solid robot's drive, they would probably add to any other.
+        What lanes and lines add to a solid robot's drive, they would probably add to any other. It would also
+        have to turn round in traffic.
         """
-        excess_s = max(0.0, drive_s - self.drive_s(induct)) * self._context.equipment.is_solid
+        is_solid = self._context.equipment.is_solid
+        excess_s = is_solid * (_TURNING_ROUND_S + max(0.0, drive_s - self.drive_s(induct)))
         self._drives_s = [other_s + excess_s for other_s in self._drives_s]
         self._drives_s[induct - _FIRST_INDUCT] = drive_s
 

@@ -8,6 +8,7 @@ changes that are worth a margin. Neighbourhoods overlap, so chains run on from o
 neighbourhoods overlap have different *slots* of logical time, or two would mend one shortage twice.
 
 Advice is only a hint. A robot takes it if it is free to, and one that hears no station chooses for itself.
+Solid robots get none. A station can't tell where traffic has taken them, and each turn costs them dear.
 """
 
 import math
@@ -33,7 +34,7 @@ from skerry.floors.routes import cells_of, moves_near_the_line, route
 from skerry.model.node_names import NOBODY, NodeId, number_of
 from skerry.model.ports import NodeContext
 
-_TURNING_S, _SOLID_TURNING_S = 1.0, 2.0
+_TURNING_S = 1.0
 """A robot that changes its goal loses about this long."""
 _MOST_SLOTS = 8
 _SPARE_TURNS = 4
@@ -87,13 +88,13 @@ class Adviser:
         publisher: Publisher,
         config: RebalancingConfig,
     ) -> None:
-        self.due_s = 0.0 if config.rebalance and len(context.floor.induct_ids) > 1 else math.inf
+        advises = config.rebalance and len(context.floor.induct_ids) > 1 and not context.equipment.is_solid
+        self.due_s = 0.0 if advises else math.inf
         self._context = context
         self._claims = table
         self._adverts = adverts
         self._publisher = publisher
         self._config = config
-        self._turning_s = _SOLID_TURNING_S if context.equipment.is_solid else _TURNING_S
         slots = slots_of(context.floor, config.advised_docks)
         self._slot_s = config.advice_slot_s * slots[context.me]
         self._period_s = config.advice_slot_s * max(config.advised_docks, 1 + max(slots.values()))
@@ -140,10 +141,9 @@ class Adviser:
         if self._view.is_advised(outlook):
             listing = self._claims.listings.get(demand.induct)
             claimants = {claim.robot for claim in listing.in_order()} if listing else ()
-            robots = list(self._free_robots(demand, claimants, until_s - self._view.joining_s, logical_now_s))
+            robots = list(self._free_robots(demand, claimants, until_s, logical_now_s))
         for robot in robots:
             if (arrival_s := robot.intent.arrival_s - demand.stamp_s) > 0:
-                arrival_s += self._view.joining_s
                 arrivals_s.remove(min(arrivals_s, key=lambda other_s: abs(other_s - arrival_s)))
             else:
                 surplus -= 1
@@ -154,9 +154,8 @@ class Adviser:
     def _free_robots(
         self, demand: StationDemand, claimants: Collection[NodeId], until_s: float, logical_now_s: float
     ) -> Iterator[_Robot]:
-        """Of those at the dock, only the last to come, and only if it has some to spare. A solid one there
-        may be boxed in."""
-        spare = 0 if self._context.equipment.is_solid else min(demand.surplus, _SPARE_TURNS)
+        """Of those at the dock, only the last to come, and only if it has some to spare."""
+        spare = min(demand.surplus, _SPARE_TURNS)
         for intent in sorted(self._adverts.inbound(demand.induct).values(), key=lambda one: -one.arrival_s):
             if intent.arrival_s <= demand.stamp_s and (spare := spare - 1) < 0:
                 return
@@ -218,7 +217,7 @@ class Adviser:
             drive_s = np.where(
                 targets == demand.induct, to_go_s - free_in_s, drives_s[:, number_of(demand.induct)]
             )
-            ready_s = free_in_s + drive_s + self._turning_s * is_move + self._view.joining_s
+            ready_s = free_in_s + drive_s + _TURNING_S * is_move
             worth = table.turns(others, turns, np.concatenate([ready_s, others.arrivals_s]))
             worth = math.exp(demand.log_weight) * worth + config.region_worth * demand.log_weight
             trouble = config.empty_travel_cost * drive_s + config.advice_margin * is_move

@@ -59,7 +59,7 @@ class SupplyView:
     def is_advised(self, outlook: Outlook) -> bool:
         """Whether stations advise the robots that are bound for this one (`adviser`)."""
         is_crowded = len(outlook.supply.arrivals_s) >= self._config.advised_crowd
-        return is_crowded and outlook.lag_s < RENEWED_WITHIN_S
+        return is_crowded and outlook.lag_s < RENEWED_WITHIN_S and not self._context.equipment.is_solid
 
     def has_charge_for_advice(self, charge: float, induct: NodeId, speed_m_s: float) -> bool:
         """A robot that is near the guard knows better than any station where it can still work."""
