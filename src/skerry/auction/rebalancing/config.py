@@ -16,9 +16,9 @@ class RebalancingConfig:
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
     discount_floor: float = 0.0003
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
-    rate_prior_shape: float = 2.0
+    rate_prior_shape: float = 1.3
     """A station's rate is trusted like an average over this many parcels."""
-    tail_s: float = 4.0
+    tail_s: float = 3.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
     forgiven_share: float = 0.6
     """The share of the time since a station's last advert that is not discounted."""
@@ -28,7 +28,7 @@ class RebalancingConfig:
     """What a second of driving costs besides, to a station whose advert is not trusted."""
     steady_s: float = 400.0
     """How long a station's rate is expected to last."""
-    empty_travel_cost: float = 0.035
+    empty_travel_cost: float = 0.06
     """What a second of empty driving costs."""
     joining_s: float = 5.0
     """A solid robot is counted on only this long after it is due, since it has yet to join the line."""
@@ -36,7 +36,7 @@ class RebalancingConfig:
     # A station's weight.
     region_gain: float = 0.5
     """It grows by e to this power for each robot by which the stations round it lack the usual stock."""
-    region_worth: float = 0.8
+    region_worth: float = 1.6
     """The weight's logarithm is also added to a value, times this, since driving costs the same anywhere."""
     region_s: float = 30.0
     """A station that is this far away counts 1/e in the stock round another."""
@@ -84,13 +84,13 @@ class RebalancingConfig:
     """A robot that gets advice weighs other stations at only this share of its looks."""
 
     # Charging.
-    charge_price: float = 0.2
+    charge_price: float = 0.25
     """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""
     charge_slack_s: float = 22.0
     """The price grows by e as the fleet's mean charge falls by what this much work takes."""
     dwell_s: float = 8.0
     """A charger is weighed against the dock as a stay of this much longer."""
-    recall_s: float = 5.0
+    recall_s: float = 8.0
     """Others count on a robot of the reserve to set off for the dock in this time."""
     first_stay_s: float = 2.5
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
