@@ -89,6 +89,25 @@ def test_a_parcel_whose_chute_is_blocked_is_sent_on_from_the_chute_of_the_next(k
     assert delivers(site, "ab", 160) and site.drops() == [("a", EAST), ("b", FAR_EAST)]
 
 
+def test_the_last_parcel_is_sent_on_from_the_stop_before_if_its_chute_has_filled_since():
+    site = Site()
+    site.load(a=[WEST], b=[FAR_WEST, FAR_EAST])
+    assert [stop.eject for stop in site.status("a").tour] == [WEST, FAR_WEST]
+    fault(site, "full", FAR_WEST)
+    assert site.run(60, site.drops)
+    site.run(2)
+    assert site.status("b").tour[-1].eject == FAR_EAST and delivers(site, "ab", 160)
+
+
+def test_a_chute_does_not_count_a_parcel_that_a_tour_takes_elsewhere():
+    site = Site()
+    site.load(a=[FAR_WEST], b=[EAST, WEST])
+    site.run(1)
+    conditions = {chute: site.simulation.hosts[chute].node._condition for chute in (EAST, WEST)}
+    loads = {chute: one.state(one._wire.now).load for chute, one in conditions.items()}
+    assert loads[EAST] == 0 < loads[WEST]
+
+
 @pytest.mark.parametrize("kind", ["full", "crash"])
 @pytest.mark.parametrize("cleared", [WEST, EAST])
 def test_parcels_that_are_all_blocked_take_turns(kind, cleared):

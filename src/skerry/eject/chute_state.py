@@ -5,7 +5,8 @@ While the chute is blocked, that is done again every few seconds, for stations t
 that stop hearing it ask. A chute that is free and quiet sends nothing.
 
 Its *load* is the rate of its parcels over what its berth can take. An induct station says when it chooses
-this chute among several, so the load rises a whole drive before the line would.
+this chute among several, so the load rises a whole drive before the line would. It takes that back if a
+tour brings the parcel to another chute.
 
 A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
 empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.
@@ -49,8 +50,8 @@ class _Rate:
     def __init__(self) -> None:
         self._rate, self._at = 0.0, -inf
 
-    def count(self, now: float) -> None:
-        self._rate, self._at = self.by(now) + 1 / _LOAD_OVER_S, now
+    def count(self, now: float, events: int = 1) -> None:
+        self._rate, self._at = max(0.0, self.by(now) + events / _LOAD_OVER_S), now
 
     def by(self, now: float) -> float:
         return self._rate * exp(min(self._at - now, 0.0) / _LOAD_OVER_S)
@@ -97,9 +98,10 @@ class ChuteCondition:
         if number >= self._news_number:
             self._unanswered.pop(induct, None)
 
-    def on_chosen(self, now: float) -> None:
-        self._chosen.count(now)
-        if self._load_by(now) >= _BUSY:
+    def on_chosen(self, now: float, *, is_withdrawn: bool) -> None:
+        was_busy = self._load_by(now) >= _BUSY
+        self._chosen.count(now, -1 if is_withdrawn else 1)
+        if was_busy or self._load_by(now) >= _BUSY:
             self._tell_at = min(self._tell_at, now + _REPEAT_S)
 
     def on_unloading(self, now: float) -> None:

@@ -6,6 +6,8 @@ order. The robot orders them anew when one is sent to another chute, and after a
 A parcel that can't be unloaded is *put off*: it goes to the end, with any others for its chute. While some
 parcel has yet to be tried, that happens as soon as the robot would wait or ask the way. After that the
 parcels take turns, each long enough to ask the way, so that none holds another aboard.
+
+The last parcel's chute was chosen longest ago. If it has others, the robot asks the way at the stop before.
 """
 
 from math import inf
@@ -101,7 +103,9 @@ class Tour:
         if self._followed and self._followed in self._courses:
             self._followed.on_put_off(session)
         self._begin_a_turn()
-        first.on_taken_up(state, now, asks_here=state.dropped is not None and first in self._put_off)
+        may_be_stale = len(self._courses) == 1 and self._store.has_other_chutes(first.label.task)
+        asks_here = state.dropped is not None and (first in self._put_off or may_be_stale)
+        first.on_taken_up(state, now, asks_here=asks_here)
         return True
 
     def _begin_a_turn(self) -> None:

@@ -111,7 +111,8 @@ class ChuteStates:
             chute = chute_in_a_hurry(
                 context, origin, candidates, self.load_of, usual=chute, cutoff=cutoff, urgent_s=urgent_s
             )
-        if not is_kept or chute != row.eject:
+        has_been_told = chute == row.eject and (is_kept or origin != context.me)
+        if not has_been_told:
             self._wire.send(chute, ChuteChosen())
         return chute
 
@@ -121,9 +122,12 @@ class ChuteStates:
         tours = Tours(context.floor, context.travel, speed_m_s, context.handling_s)
         start = context.wall() + context.handling_s
         tour = tour_from(tours, context.me, choices, start, self._config.urgent_s, self._line_cost_s)
+        told = {row.task: row.told_chute for row in rows}
         for task, chute in tour:
-            if not any(row.task == task and row.told_chute == chute for row in rows):
+            if chute != told[task]:
                 self._wire.send(chute, ChuteChosen())
+                if context.floor.has(told[task]):
+                    self._wire.send(told[task], ChuteChosen(is_withdrawn=True))
         return tour
 
     def best_companion(self, aboard: Sequence[Row], waiting: Sequence[Row], speed_m_s: float) -> Row:
