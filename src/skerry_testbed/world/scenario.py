@@ -202,7 +202,7 @@ class Scenario(_Table, frozen=True):
     fleet: FleetSpec = FleetSpec()
     # With batteries, robots run down and charge as on a real floor. With berths, that took 3% of a
     # simulation's time (journal/24-bodies.md), and the gain in realism was not measured. It is off because it
-    # needs chargers on the map, and one machine. Turn it on to size a fleet or its chargers.
+    # needs chargers on the map. Turn it on to size a fleet or its chargers.
     battery: BatterySpec | None = None
     stations: StationsSpec = StationsSpec()
     stand: StandSpec | UnsetType = UNSET
