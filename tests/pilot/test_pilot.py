@@ -92,6 +92,18 @@ def test_two_that_meet_head_on_between_cells_back_up_to_a_middle():
     assert not find_contacts([fleet.bodies.poses.take(fleet.now)])
 
 
+def test_a_vehicle_leaves_a_cell_to_one_that_it_would_meet_head_on_just_beyond_it():
+    fleet, lane = in_a_lane(0, 3, radio="beacons")
+    fleet.follow(0, (lane[1],), fleet.now)
+    run(fleet, 5)
+    coming = packed(Intent([lane[3]], fleet.now, [lane[2]]), fleet.now)
+    pilot = fleet.robots[0].pilot
+    pilot._neighbours = Neighbours(0, lambda now: [(1, now, coming)])
+    fleet.follow(0, lane[2:6], fleet.now)
+    run(fleet, 5)
+    assert pilot.stop_cell == lane[1]
+
+
 @pytest.mark.parametrize("is_kept", [True, False])
 def test_a_vehicle_that_waits_at_a_door_keeps_its_order_and_shows_no_obstacle(is_kept):
     fleet, lane = in_a_lane(0)

@@ -117,6 +117,12 @@ class Neighbours:
                 return True
         return False
 
+    def come_towards(self, cell: Cell, after: Cell, now: float) -> bool:
+        """Whether another has the cell `after` this one, and wants this one next. A vehicle that took it
+        would meet the other head on, and at the mouth of a passage it would shut the other in."""
+        others = self._naming(after, self._heard(now), now)
+        return any(intent.base[-1] == after and cell in intent.next_cells[:1] for _, _, intent in others)
+
     def around(self, cells: Iterable[Cell], now: float) -> list[tuple[NodeId, Intent]]:
         """Those that name any of these cells. An old beacon says nothing of when cells are due."""
         heard, needles = self._heard(now), [cell.to_bytes(4, "little") for cell in cells]

@@ -205,6 +205,8 @@ class Pilot:
         is_held = neighbours.hold(
             cell, origin, now, base.limits.turns, stands=not base.steps, follows=follows
         )
+        if not (is_held or base.limits.floor.tracks) and len(base.way) > base.steps + 2:
+            is_held = neighbours.come_towards(cell, base.way[base.steps + 2], now)
         if is_held or ((on_tracks := self._right_of_way()) and on_tracks.must_wait(follows=follows)):
             self._free_since = inf
             return False
