@@ -1,7 +1,7 @@
 # 3300. Why vehicles with scanners waited for good on tracks
 
 ## The problem
-Of 48 fresh fuzz seeds with scanners, 26 had grids, and 24 of those passed. Of the 22 with tracks, 6 failed and 3 more were stopped after 150 s of processor time. None had a contact.
+Of 48 fresh fuzz seeds with scanners, 29 had grids, and 27 of those passed. Of the 19 with tracks, 6 failed and 3 more were stopped after 150 s of processor time. None had a contact.
 We drew the first long stand of each failing floor, with every nearby pilot's state for each second. Most were no property of the floor, but plain mistakes in [the rules for waiting](2880-where-vehicles-wait-on-tracks.md).
 
 | what the pictures showed | change |
