@@ -48,7 +48,7 @@ class Robot:
         self._context = NodeContext(
             number, setup.floor, fleet.handling_s, b"", random, None, recorder, None, None
         )  # type: ignore[arg-type]
-        self._context.equipment = setup.equipment
+        self._context.equipment, self._context.robots = setup.equipment, setup.robots
         self.restart()
 
     def restart(self) -> None:

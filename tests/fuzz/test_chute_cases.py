@@ -22,7 +22,6 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
-from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -78,11 +77,9 @@ def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
 
 
 @pytest.mark.full
-@known_issue(2750, "another robot is in a jam for 68 s")
 def test_a_slow_carrier_does_not_leave_its_chute_to_ask_the_way_for_ever():
     failures = run_trial(500_042_474, STRATEGY, site_changes=True, late_copies=True).failures
-    assert not [failure for failure in failures if failure.clause != "long stand"]
-    expect(not failures, failures)
+    assert not failures
 
 
 @pytest.mark.full

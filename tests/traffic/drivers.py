@@ -28,7 +28,7 @@ class Robot:
         setup, recorder = fleet.setup, SimpleNamespace(count=fleet.counted.append)
         random = Random(f"{seed}/{number}")
         context = NodeContext(number, setup.floor, 3.0, b"", random, None, recorder, None, None)
-        context.equipment = setup.equipment
+        context.equipment, context.robots = setup.equipment, setup.robots
         self._context, self._navigator = context, TrafficNavigator(context, self)
 
     def adopt(self, floor):

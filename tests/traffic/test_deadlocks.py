@@ -5,11 +5,13 @@ from itertools import combinations, pairwise, product
 import pytest
 
 from skerry.floors.routes import route
+from skerry.robot.traffic import road_map_of
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.known_issues import expect, known_issue
 from tests.lif.layouts import cells
 from tests.traffic.drivers import FleetOnTracks
+from tests.traffic.test_open_jams import PlacedFleet
 
 
 def ring():
@@ -83,3 +85,12 @@ def way_in(ground, junction, last):
     while len(cells := ground.ways_out(way[0])) == 2 and way[1] in cells:
         way.insert(0, cells[cells[0] == way[1]])
     return way[1:]
+
+
+def test_a_robot_drives_on_from_a_cell_that_no_lane_leaves():
+    """Bug 3250. An escape against the lanes can end there."""
+    fleet = PlacedFleet(draw_any_case(35_400_230), [191])
+    (robot,), road_map = fleet.robots, road_map_of(fleet.floor, fleet.setup.equipment)
+    assert not road_map.lawful[:, 191].any()
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(200, lambda: robot.is_there)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.floors.layout import Role
-from skerry.floors.layout.timetables import Light
+from skerry.floors.layout.timetables import Entry, Light
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.model.ports import NodeContext
@@ -134,3 +134,20 @@ def test_a_robot_that_a_light_turns_away_and_that_has_no_other_way_does_not_stan
     fleet = WatchedFleet(case, range(case.scenario.fleet.robots))
     fleet.shuttle(200, stops_of(fleet))
     assert fleet.counted.count("robot_left_a_light") < 100
+
+
+def test_a_robot_that_has_parked_through_a_long_red_still_heeds_the_light():
+    """Bug 3251. Lights keep robots from holding each other up, so that is no sign of an empty floor."""
+    corridor = [row[:10] + row[10] * 100 + row[15:] for row in DOOR]
+    fleet = Fleet(corridor, [(2, 4)], LINE)
+    (robot,), passages = fleet.robots, road_map_of(fleet.floor, fleet.setup.equipment).passages
+    light = passages.light(Entry(0, min(passages.mouths), max(passages.mouths)), 3.0)
+    assert light.period_s - light.green_s > 135
+    robot.go(fleet.floor.ejects[0])
+    fleet.run(0.1)
+    robot.set_clock(
+        (light.green_s - light.into_green_s(robot._navigator.clock.at(fleet.now))) % light.period_s
+    )
+    robot._navigator._driver.blocked_at = fleet.now
+    assert fleet.run(light.period_s, lambda: robot.cells[-1] in passages.inside)
+    assert fleet.now > light.period_s - light.green_s

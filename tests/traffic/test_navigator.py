@@ -7,7 +7,6 @@ import pytest
 from skerry.floors.floor import map_text, parse_floor
 from skerry.floors.layout import Role, Rule
 from skerry.model.ports import Docking
-from tests.known_issues import expect, known_issue
 from tests.traffic.drivers import Fleet
 
 HALL = [
@@ -233,15 +232,14 @@ def test_nor_is_one_of_a_larger_crowd_at_a_dead_end():
     for seed in range(5):
         fleet = Fleet(DEAD_END, CROWD, "[traffic]\nline = 3", seed)
         longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
-        expect(longest_s < 285, longest_s)
+        assert longest_s < 285
 
 
-@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn")
 def test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door():
     for seed in range(5):
         fleet = Fleet(DOOR, AT_THE_DOOR, "[traffic]\nline = 3", seed)
         longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
-        expect(longest_s < 180, longest_s)
+        assert longest_s < 180
 
 
 @pytest.mark.parametrize(("starts", "first"), [([(13, 4), (14, 4)], 0), ([(10, 4), (11, 4)], 1)])

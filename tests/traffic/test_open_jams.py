@@ -52,7 +52,7 @@ class WatchedFleet(Fleet):
     ],
 )
 def test_a_crowd_holds_no_robot_for_a_minute(seeds):
-    for run, seed in product(range(3), seeds):
+    for run, seed in product(range(5), seeds):
         case = draw_any_case(seed)
         fleet = WatchedFleet(case, range(case.scenario.fleet.robots), seed=run)
         fleet.shuttle(400, [*fleet.floor.inducts, *fleet.floor.ejects])

@@ -21,6 +21,7 @@ from skerry.model.equipment import Equipment
 from skerry.model.safe_speeds import SafeSpeeds
 
 _LEAST_GREEN_S = 15.0
+_ALL_GREENS_S = 40.0  # of a period, at least. A red with longer ones would outlast a robot's patience
 _KEPT_CLEAR = 3  # steps
 _CREEP_S = 1.5  # is added to each drive of a vehicle with a scanner
 _SLACK_S = 0.5  # by which clocks may differ
@@ -178,7 +179,7 @@ class TwoWayPassages:
         pace, ways = self.pace, self._ways_from(gate, block)
         clear_s = max(self._drive_s(ways[cell]) for cell in self._gates(block) if cell in ways)
         if self.is_a_door(block):
-            return max(_LEAST_GREEN_S, clear_s), clear_s
+            return max(_LEAST_GREEN_S, _ALL_GREENS_S / len(self._gates(block)), clear_s), clear_s
         stops = [cell for cell in self._stops(block) if cell in ways]
         there_s = max(
             (self._drive_s(ways[cell]) + pace.leg_s * (cell in self.mouths) for cell in stops), default=0.0

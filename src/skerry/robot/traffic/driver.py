@@ -1,7 +1,7 @@
 """Follows one route, notices when another robot blocks it, and finds a way round.
 
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
-dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 5t
+dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 6 + 5t
 seconds, which fade once that cell is out of sight. It plans again and again while it is blocked, so it first
 waits and then changes lanes. It drives against a lane only to get out of a jam, or if `obstacles` says that
 the other stays.
@@ -26,7 +26,7 @@ from skerry.robot.traffic.trail import Trail
 
 _PATIENCE = 0.2  # of the time that it takes to move up by one cell
 _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
-_STANDING_S, _STANDING_FACTOR = 3.0, 5
+_STANDING_S, _STANDING_FACTOR = 6.0, 5
 _REMEMBERED_S = 30.0
 _PARKED_REMEMBERED_S = 200.0
 _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
@@ -34,8 +34,8 @@ _JAMMED_S = 3.0  # what each cell of a jam costs the robot that leaves it
 _JAM_AHEAD, _JAM_RADIUS = 4, 1.5  # cells
 _SHUT_IN_S = 30.0  # of getting nowhere, after which any robot may leave a jam against a lane
 _SLOW_M_S, _USUAL_DRIVE_S, _SLOWEST_DRIVE_S = 1.0, 5.0, 20.0
+_PRECEDENCE_AFTER_S = 240.0
 _A_JUNCTION_S = 18.0  # what vehicles with scanners need to take turns at a junction of tracks
-_ALONE_AFTER_S = 120.0
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
@@ -61,6 +61,8 @@ class Driver:
         self.trail = Trail(road_map.floor.apart_m, state.cell, now)
         self.obstacles = Obstacles()
         self.crowded: Collection[Cell] = ()
+        self.fleet_size = 1
+        self.trip_began_at, self._is_urgent = now, False
         self.due = inf
         self._vehicle = vehicle
         self._at = 0  # the place of `here` in the route
@@ -111,9 +113,10 @@ class Driver:
         return any(cell in self.road_map.ground.around(self.here) for cell in self.state.sight)
 
     @property
-    def seems_alone(self) -> bool:
-        """Nobody has held it up lately, so rules that only serve a crowd would cost it time for nothing."""
-        return self.now > self.blocked_at + _ALONE_AFTER_S
+    def has_precedence(self) -> bool:
+        """Its trip is urgent or has taken long, and others can make room for it by waiting on quiet road."""
+        is_late = self._is_urgent or self.now > self.trip_began_at + _PRECEDENCE_AFTER_S
+        return is_late and bool(self.road_map.quiet)
 
     @property
     def hold_ups(self) -> int:
@@ -200,6 +203,10 @@ class Driver:
             self._plan_at = now if self.road_map.is_blind else now + waits_s
         self.obstacles.observe(blocker, now)
         self._remember(state.sight if blocker is None else (*state.sight, blocker))
+
+    def begin_a_trip(self, *, is_urgent: bool) -> None:
+        self.trip_began_at, self._is_urgent = self.now, is_urgent
+        self.obstacles.begin_a_trip()
 
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
         """Where the route first meets the `line`, it goes on along that. It avoids `barred` if it can."""
@@ -360,7 +367,9 @@ class Driver:
         ground, tolls = self.road_map.ground, self._tolls()
         heading = ground.heading_after(first[-2], first[-1]) if len(first) > 1 else self._heading
         cells = [] if self._barred is None else self._search(first, heading, tolls | {self._barred: BARRED})
-        cells = cells or self._search(first, heading, tolls) or first
+        cells = cells or self._search(first, heading, tolls)
+        # An escape against the lanes can end on a cell from which no lane leads on.
+        cells = cells or self._search(first, heading, tolls, breaks_rules=True) or first
         for place in range(max(1, len(first) - 1) if len(cells) > 1 else 0, len(cells)):
             if cells[place] in self._line:
                 along = self._line[self._line.index(cells[place]) :]
@@ -369,10 +378,13 @@ class Driver:
                     break
         self._follow(tuple(cells))
 
-    def _search(self, first: list[Cell], heading: int, tolls: Mapping[Cell, int]) -> list[Cell]:
+    def _search(
+        self, first: list[Cell], heading: int, tolls: Mapping[Cell, int], *, breaks_rules: bool = False
+    ) -> list[Cell]:
         assert self._goal is not None
         router = self.road_map.router
-        router.minds_parking, router.breaks_rules = self.now < self._minds_parking_until, self._is_shut_in
+        router.minds_parking = self.now < self._minds_parking_until
+        router.breaks_rules = breaks_rules or self._is_shut_in
         cells = router.route(first[-1], heading, self._goal, tolls, self._salt)
         if not (router.breaks_rules or self.obstacles.staying.isdisjoint(cells[1:-1])):
             router.breaks_rules = True

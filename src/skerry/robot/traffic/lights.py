@@ -1,12 +1,13 @@
 """How one robot keeps to the lights that `floors.layout.timetables` times, and to its turn in their lines.
 
-A robot heeds a door's light unless it seems to have the floor to itself. It heeds any light for some minutes
-after it has met another there, in the passage or in its line.
+A robot heeds a door's light unless it seems to have the floor to itself: nobody has held it up on this trip,
+or for some of the light's periods before. It heeds any light for some minutes after it has met another there,
+in the passage or in its line.
 
 It waits in a line only if its green will come before it has got nowhere for a minute. Otherwise it takes a
 *ticket*, which is the time at which its trip began, and comes back for a later green. Nobody hears
-of that ticket. But where each green admits one robot, an older ticket comes back sooner before the green and
-may stand further back, so it gets the place that the green frees.
+of that ticket. But an older ticket comes back sooner before the green, and so is further ahead in the line.
+Where each green admits one robot, it may also stand further back, so it gets the place that the green frees.
 """
 
 from math import ceil, inf
@@ -24,7 +25,9 @@ _NEAR = 3  # cells before a door, from which a robot goes on green without stopp
 _HEEDED_S = 900.0
 _LONGEST_WAIT_S, _LONGEST_WAIT_IN_FILE_S = 52.0, 30.0  # those behind it there have to get away too
 _TOO_FAR_OFF_S = 40.0  # it doesn't even drive up to a line whose green comes later than this
+_ALONE_AFTER_S, _ALONE_AFTER_PERIODS = 120.0, 4  # whichever is longer. Lights keep robots from meeting
 _EARLY_S = (10.0, 25.0)  # for a door's green
+_EARLIER_S, _OLDEST = 10.0, 2  # for each period of its ticket's age at that green, up to so many
 _LEGS_AWAY = 8  # the shortest absence that is long enough to park
 _FIRST_SKIPS, _LIKE_LAST_TIME = 1, 0.5
 """With a new ticket it lets so many greens pass, or this share of those that it missed last time."""
@@ -56,12 +59,11 @@ class Lights:
         self._last_missed: dict[Cell, float] = {}  # by mouth: the greens for which it waited last time
         self._let_in: tuple[Cell | None, float] = None, -inf  # at this mouth, until then
         self._ticket: tuple[Cell | None, float] = None, inf
-        self._set_off_at = driver.now
+        self._started_in_company_at = driver.now if driver.state.sight else -inf
         self.ran_one = True
         """It has not entered the last passage on green."""
 
     def begin_a_trip(self) -> None:
-        self._set_off_at = self._driver.now
         self._ticket = None, inf
 
     def on_meeting(self) -> None:
@@ -113,6 +115,9 @@ class Lights:
         is_too_new = light.admits_one and ahead > self._missed(entry) / _GREENS_A_PLACE
         if (is_in_the_way or is_too_new) and driver.is_past(since + light.gap_s):
             return self._come_back(entry, light)
+        a_green_has_passed_at = since + light.period_s - light.into_green_s(clock_s) + light.green_s
+        if not light.admits_one and driver.is_past(a_green_has_passed_at):
+            return Wait(driver.now, driver.now)
         is_moving_off = not light.admits_one and light.wait_s(self._clock_s, 0) == 0
         goes_at = driver.now - light.gap_s if is_moving_off else since + light.wait_s(clock_s, ahead)
         if not self._may_wait_until(goes_at):
@@ -133,11 +138,12 @@ class Lights:
     def _come_back(self, entry: Entry, light: Light) -> ComeBack:
         driver = self._driver
         if is_new := self._ticket[0] != entry.mouth:
-            self._ticket = entry.mouth, self._set_off_at
+            self._ticket = entry.mouth, driver.trip_began_at
         to_green_s = light.period_s - light.into_green_s(self._clock_s)
         least_s = _LEGS_AWAY * driver.pace.leg_s
         if not light.admits_one:
-            early_s = driver.random.uniform(*_EARLY_S)
+            age = min(_OLDEST, self._missed(entry) + to_green_s / light.period_s)
+            early_s = driver.random.uniform(*_EARLY_S) + _EARLIER_S * age
             return ComeBack(to_green_s - (early_s if to_green_s - early_s > least_s else 0.0))
         skips = max(_FIRST_SKIPS, int(_LIKE_LAST_TIME * self._last_missed.get(entry.mouth, 0.0)))
         greens = skips * is_new - _EARLIEST + _LATER_IF_NEW / (1 + self._missed(entry) / _SENIOR_AFTER)
@@ -166,7 +172,9 @@ class Lights:
         driver = self._driver
         if driver.escapes and (self._ticket[0] is not None or not self._may_wait_until(driver.now)):
             return False  # it has been turned away, and has no other way to go
-        if not (driver.seems_alone or self._light(entry).admits_one):
+        light, met_at = self._light(entry), max(driver.blocked_at, self._started_in_company_at)
+        alone_at = met_at + max(_ALONE_AFTER_S, _ALONE_AFTER_PERIODS * light.period_s)
+        if not light.admits_one and driver.trip_began_at < alone_at:
             return True
         return driver.now < self._heeded_until.get(entry.mouth, -inf)
 

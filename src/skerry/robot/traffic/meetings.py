@@ -13,6 +13,7 @@ from skerry.robot.traffic.driver import Driver
 
 _AT_ONCE_S = 0.1
 _AFTER_A_RED, _IN_A_FILE, _COMING_OUT = 1.5, 4, 5  # it waits for so many robots to turn round and drive off
+_ON_A_MOUTH = 1.2  # it loses little by leaving, and may be all that keeps the passage from clearing
 
 
 def is_in_one(driver: Driver) -> bool:
@@ -32,7 +33,7 @@ def patience_s(driver: Driver, *, ran_a_light: bool) -> float:
         return _IN_A_FILE * round_s  # the other is soon served, or makes way
     if ran_a_light or not is_a_door:
         return _AT_ONCE_S + turn_s / 2  # the robot ahead may have stopped only to turn
-    return _IN_A_FILE * round_s
+    return (_ON_A_MOUTH if here in passages.mouths else _IN_A_FILE) * round_s
 
 
 def way_back(driver: Driver) -> Cell | None:

@@ -32,11 +32,13 @@ _RETREAT_COST_S = 15.0  # of the cell that it has given up, for each time on thi
 _JAM_COST_S = 5.0  # likewise
 _REST_KEPT_S = 60.0  # when it is sent to another station
 _JITTER = (0.9, 1.2)
-_AWAY_FROM_A_JAM_S = (6.0, 18.0)
+_AWAY_FROM_A_JAM_S, _MOST_GROWTH = (6.0, 18.0), 4  # it doubles with each further jam on one trip
+_KEEPING_OUT_S, _MOST_KEEPING_OUT_S = 30.0, 90.0  # for each jam of a tour but the first, and in all
 _PATIENCE_S, _IN_A_CROWD_S = 15.0, 8.0  # of getting nowhere, before a robot that is blocked leaves
 _SLOW_LEG_S = 2.5  # such a vehicle needs half a minute to get out of a crowd
 _A_CROWD = 3  # hold-ups
 _LEAST_PATIENCE_S = 6.0  # where a crowd soon shuts in those that want to leave
+_JOINING_S = 12.0  # joining a busy line takes longer than the least patience, and leaving it far longer
 _BLOCKED_LEGS, _BLOCKED_LEGS_IF_DUE_BACK = 0.1, 2  # leaving could cost it its green
 _DITHERING_S = 25.0  # of getting nowhere, with nobody in its way
 _LEGS_AFTER_A_MEETING = 7
@@ -64,6 +66,8 @@ class TrafficNavigator:
         self._target: Cell | None = None
         self._stack: list[Manoeuvre] = []
         self._retreats = self._jams = 0  # on the way to this target
+        self._jams_on_tour = 0
+        self._keeps_out_until = -inf
         self._jitter = context.random.uniform(*_JITTER)
         self._settled_at = inf
         self._expects_a_line = False  # at a belt where a parcel waits, since it found one at the last
@@ -116,7 +120,7 @@ class TrafficNavigator:
             )
             self._lights = Lights(driver, self._context, self.clock)
             self.clock.at(now)
-        driver.crowded = self.crowded
+        driver.crowded, driver.fleet_size = self.crowded, len(self._context.robots)
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
         if self._state.recalled_to is not None:
@@ -175,9 +179,9 @@ class TrafficNavigator:
                 driver.hurry_off()
             if driver.state.deck:
                 self._expects_a_line = before.met_a_backlog
-        driver.obstacles.begin_a_trip()
-        self._lights.begin_a_trip()
         first = self._first_manoeuvre(driver, target, turns)
+        driver.begin_a_trip(is_urgent=isinstance(first, Charge))
+        self._lights.begin_a_trip()
         unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
         if (
             isinstance(before, Visit)
@@ -190,6 +194,9 @@ class TrafficNavigator:
         if before and not unfinished and not self.is_settled and _dithers(driver):
             unfinished = [LeaveJam(driver)]
             unfinished[0].start()
+        if self._keeps_out(driver) and isinstance(first, Visit) and not unfinished:
+            unfinished = [Rest(driver, self._keeps_out_until - driver.now)]
+            unfinished[0].start()
         self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
         for manoeuvre in unfinished:
             manoeuvre.is_queueing = False
@@ -199,6 +206,16 @@ class TrafficNavigator:
             self._stack = [first, *unfinished]
         else:
             self._change(driver, first)
+
+    def _keeps_out(self, driver: Driver) -> bool:
+        """After a tour with several jams it fetches no parcel for a while, since that would add to them."""
+        if driver.state.deck is not None:
+            return False
+        if self._jams_on_tour > 1 and driver.road_map.quiet:
+            for_s = min(_KEEPING_OUT_S * (self._jams_on_tour - 1), _MOST_KEEPING_OUT_S)
+            self._keeps_out_until = driver.now + for_s
+        self._jams_on_tour = 0
+        return driver.now < self._keeps_out_until
 
     def _first_manoeuvre(self, driver: Driver, target: Cell | None, turns: Turns) -> Manoeuvre:
         if target is None:
@@ -280,11 +297,13 @@ class TrafficNavigator:
             return None
         self._context.recorder.count("robot_left_a_jam")
         self._jams += 1
+        self._jams_on_tour += driver.state.deck is not None
         driver.shun(driver.blocker, self._jams * _JAM_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
-        elif len(self._stack) == 1 and self._jams > 1:
-            self._stack.append(Rest(driver, driver.random.uniform(*_AWAY_FROM_A_JAM_S)))
+        elif len(self._stack) == 1 and self._jams > 1 and not driver.has_precedence:
+            growth = min(2 ** (self._jams - 2), _MOST_GROWTH)
+            self._stack.append(Rest(driver, growth * driver.random.uniform(*_AWAY_FROM_A_JAM_S)))
         return LeaveJam(driver)
 
 
@@ -295,6 +314,8 @@ def _patience_s(driver: Driver, manoeuvre: Manoeuvre, *, is_awaited: bool) -> fl
     is_slow_to_leave = driver.here in driver.road_map.narrow or driver.pace.leg_s > _SLOW_LEG_S
     if is_slow_to_leave and not driver.road_map.is_blind:
         return _LEAST_PATIENCE_S
+    if isinstance(manoeuvre, Visit) and manoeuvre.is_first_try_in_the_open and driver.hold_ups < _A_CROWD:
+        return _JOINING_S
     if not is_awaited:
         return _LEAST_PATIENCE_S if is_near or driver.hold_ups > 1 else _PATIENCE_S
     if is_near and driver.road_map.is_near_a_bottleneck[driver.here]:

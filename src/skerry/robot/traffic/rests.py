@@ -1,11 +1,13 @@
 """How a robot keeps out of the way: for a while, until its turn at a light, or while it has no job."""
 
+from itertools import islice
 from math import inf
 
 from skerry.floors.floor import Cell
 from skerry.floors.layout import Role
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.manoeuvres import NEARBY, OVER, Manoeuvre, road_nearby
+from skerry.robot.traffic.road_map import LEAST_QUIET
 from skerry.robot.traffic.trail import ACROSS_M
 
 LEAST_STAY_S = 5.5
@@ -19,6 +21,9 @@ _CHOICES = 4  # of the nearest parking cells, and so many more for each that it 
 _ROAD_CHOICES = 150  # of the nearest cells of the road. With fewer, those that rest are a crowd themselves
 _MORE_EACH_SECOND = 4  # choices, by the length of the rest
 _FURTHEST_S = 55.0  # beyond the nearest. That is less than it costs to pass a robot in a passage
+_DRIVES_AWAY, _LONGEST_AWAY_S = 8, 90.0
+"""A rest is longer by so many times the drive to quiet road, since a large crowd takes long to thin out."""
+_SEEKERS = 5  # for each parking cell, by lot. A whole fleet that sought a few would jam round them
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
 _ON_THE_ROAD_S = 25.0
@@ -30,8 +35,11 @@ class Rest(Manoeuvre):
 
     Where there is none it stands on the road, and moves on whenever another stops beside it. It also moves
     on after some time, if it has somewhere to go, or might bar the way to a robot that it can't see.
-    A robot that will soon be wanted here again looks only nearby.
+    A robot that will soon be wanted here again looks only nearby. If it finds no parking there, it waits on
+    the floor's quiet road, since it would add to the jam by driving round in it.
     """
+
+    _leaves_a_crowd = True
 
     def __init__(
         self, driver: Driver, for_s: float = inf, *, parked_s: float = LEAST_STAY_S, is_queueing: bool = False
@@ -43,6 +51,9 @@ class Rest(Manoeuvre):
         self._starts_by = driver.now + _LEGS_TO_START * driver.road_map.pace.leg_s
         self._parked_s = parked_s
         self._cell = driver.here
+        share = _SEEKERS * len(driver.road_map.layout.parking) / driver.fleet_size
+        self._seeks_parking = not 0 < share < 1 or driver.random.random() < share
+        self._has_left = False  # for a quiet part of the floor
         self._tried: set[Cell] = set()
         self._arrived_at = self._move_on_at = inf
 
@@ -68,6 +79,8 @@ class Rest(Manoeuvre):
 
     def _choose_a_cell(self) -> Cell:
         cell = self._parking_cell()
+        if cell is None and self._leaves_a_crowd and self._until < inf:
+            cell = self._quiet_cell()
         self._cell = self._road_cell() if cell is None else cell
         return self._cell
 
@@ -100,6 +113,8 @@ class Rest(Manoeuvre):
             return None
         if road_map.roles[driver.here] == Role.PARKING and driver.stands:
             return driver.here
+        if not self._seeks_parking:
+            return None
         left_s = self._until - driver.now
         searches: tuple[int, ...] = _FAR_SEARCHES[:1]
         choices = _CHOICES * (1 + len(self._tried)) ** 2
@@ -115,6 +130,24 @@ class Rest(Manoeuvre):
                 return driver.random.choice([cell for cell in cells[:choices] if reached[cell] <= limit_s])
         return None
 
+    def _quiet_cell(self) -> Cell | None:
+        driver, road_map = self._driver, self._driver.road_map
+        if not road_map.quiet or driver.has_precedence:
+            return None
+        apart_m = road_map.floor.apart_m
+        quiet = (cell for cell in driver.ways_out(_FAR_SEARCHES[1]) if cell in road_map.quiet)
+        away = (cell for cell in quiet if apart_m(cell, driver.here) > ACROSS_M and not driver.has_seen(cell))
+        if len(cells := list(islice(away, LEAST_QUIET))) < LEAST_QUIET:
+            return None
+        if not self._has_left:
+            self._has_left = True
+            latest = driver.now + _LONGEST_AWAY_S
+            if driver.state.deck is None:  # a herd of spare robots has to stay away for longer still
+                latest = max(latest, self._until)
+            drive_s = apart_m(cells[0], driver.here) / driver.state.speed_m_s
+            self._until = min(self._until + _DRIVES_AWAY * drive_s, latest)
+        return driver.random.choice(cells)
+
     def _road_cell(self) -> Cell:
         driver = self._driver
         nearby = [cell for cell in road_nearby(driver) if driver.road_map.roles[cell] == Role.ROAD]
@@ -128,6 +161,8 @@ class Rest(Manoeuvre):
 
 class RestUntil(Rest):
     """It sets off in time to be back where it began, so many seconds from now."""
+
+    _leaves_a_crowd = False
 
     def __init__(self, driver: Driver, in_s: float, *, is_queueing: bool = False) -> None:
         super().__init__(driver, in_s, is_queueing=is_queueing)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import UNSET
 from numpy.typing import NDArray
 
-from skerry.floors.floor import Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import BARRED, STEP_COST, Role, layout_of
 from skerry.floors.layout.capacity import usual_pace
 from skerry.floors.layout.guidance import Guidance, guidance_rounds
@@ -19,10 +19,16 @@ from skerry.floors.layout.timetables import passages_of
 from skerry.model.equipment import Equipment
 from skerry.robot.traffic.router import UNLAWFUL, Router
 
+LEAST_QUIET = 300
+"""Cells. Robots that rest on fewer are a crowd themselves."""
+
 _OUT_OF_LINE = 30 * STEP_COST
 _BOTTLENECK_SHARE = 0.12
 """A cell is a bottleneck if robots pass it so often for each parcel, for then they have few other ways."""
 _NEAR_CELLS = 5
+_QUIET_SHARE = 0.3
+"""Road is *quiet* if this share of it at most has less traffic on or beside it."""
+_VISITED = (Role.BERTH, Role.LINE, Role.CHARGER)
 _TURN_WEIGHT = 2  # a turn costs those behind a robot about as much as it costs that robot
 _LEAST_TURN_STEPS, _MOST_TURN_STEPS = 0.25, 5
 
@@ -57,6 +63,8 @@ class RoadMap:
         self.router = Router(self._marked(layout.costs), ground, _TURN_WEIGHT * turn_cost)
         self.router.set_parking(layout.parking)
         self.is_near_a_bottleneck = self._near(layout.roles == Role.BLOCK)
+        self.quiet: frozenset[Cell] = frozenset()
+        """Where robots that stand on the road hold up the fewest. A small floor has no such part."""
         self._rounds: Iterator[Guidance] | None = guidance_rounds(floor, layout)
         self._guidance: Guidance | None = None
 
@@ -74,6 +82,7 @@ class RoadMap:
             self.router.set_costs(self._marked(last.costs), last.turn_tolls)
             is_busy = last.passes >= _BOTTLENECK_SHARE * last.parcels
             self.is_near_a_bottleneck = self._near(is_busy | (self.layout.roles == Role.BLOCK))
+            self.quiet = self._quiet(last.passes)
             self._rounds = self._guidance = None
 
     def complete(self) -> None:
@@ -85,6 +94,16 @@ class RoadMap:
         for move in _NEAR_CELLS * [*self.ground.moves]:
             cells = cells | self.ground.ahead(cells, move)
         return cells.tobytes()
+
+    def _quiet(self, passes: NDArray[np.int32]) -> frozenset[Cell]:
+        is_road = self.layout.roles == Role.ROAD
+        if is_road.sum() < LEAST_QUIET:
+            return frozenset()
+        passes = np.where(np.isin(self.layout.roles, _VISITED), passes.max(), passes)
+        passes = np.max([passes, *(self.ground.ahead(passes, move) for move in self.ground.moves)], axis=0)
+        cells = np.flatnonzero(is_road & (passes <= np.quantile(passes[is_road], _QUIET_SHARE)))
+        quiet = frozenset(cells.tolist()) - self.narrow
+        return quiet if len(quiet) >= LEAST_QUIET else frozenset()
 
     def _marked(self, costs: NDArray[np.uint16]) -> NDArray[np.uint16]:
         costs = costs.astype(np.int32)

@@ -31,6 +31,7 @@ _NEAR_CELLS = 10
 _AT_THE_SIDE_S, _SPARE_AT_THE_SIDE_S = 1.5, 0.5
 _AT_THE_TAIL_S = 2.0
 _HELD_IN_A_LANE_S = 3.0  # by through traffic, before a robot can leave its berth
+_AT_THE_HEAD_S = 12.0  # beyond a turn in the berth. If the head leaves, the station stands idle
 _FURTHER_BACK_S = 1.0
 _LOOK_IN_LINE_S = 1.0  # a vehicle that stands may report nothing, and no news of a parcel wakes a navigator
 _UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
@@ -67,6 +68,13 @@ class Visit(Errand):
     def is_short_of_its_line(self) -> bool:
         """It is nearly there, but what blocks it is not in the bay."""
         return self._driver.ahead(_NEAR_CELLS) is None and self._driver.blocker not in self._bay.cells
+
+    @property
+    def is_first_try_in_the_open(self) -> bool:
+        """The robot is empty, has yet to be turned away, and has room round it."""
+        driver = self._driver
+        has_room = self._bay.is_off_the_road and not driver.road_map.is_near_a_bottleneck[driver.here]
+        return has_room and not (self.refusals or self.turns.awaited or driver.road_map.is_blind)
 
     @property
     def is_in_berth(self) -> bool:
@@ -115,7 +123,7 @@ class Visit(Errand):
     def _in_a_lane_s(self) -> float:
         """For how long it stands in a line that lies in a lane. The head of it leaves soonest."""
         if self._driver.blocker in self._berths and self.turns.awaited:
-            return cycle_s(1, self._pace) + _HELD_IN_A_LANE_S
+            return cycle_s(1, self._pace) + _AT_THE_HEAD_S
         return _STILL_IN_A_LANE_S
 
     @property
