@@ -9,7 +9,7 @@ A station doesn't know which way a vehicle takes, so it stopped all those timers
 ## Fix
 A place's pause now holds a carrier's lease only if one of these is true (`fleet_orders/pause_reach.py`, `induct/outcomes/carrier_leases.py`):
 
-- Straight lines from its belt to its chute by way of the place are at most twice its planned tour, and 20 m.
+- Straight lines from its belt to its chute by way of the place are at most twice its planned tour, and 20 m. Once it is overdue, the tour includes a trip to ask the way (bug 3480).
 - It may have left that tour: it has been sent on, redirected or allowed to charge, or a chute of its tour is silent.
 - It is heard by radio with a parcel aboard.
 

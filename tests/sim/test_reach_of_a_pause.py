@@ -2,10 +2,10 @@
 
 import pytest
 
-from skerry.model.tasks import State
+from skerry.model.tasks import State, StatusCode, TaskRequest
 from skerry_testbed.sim.fleet import ConfigOverrides
-from tests.sim.sim_site import EJECT, SimSite
-from tests.sim.test_fleet_control import IMPATIENT, all_arrive, order, states
+from tests.sim.sim_site import EJECT, HOME, SimSite
+from tests.sim.test_fleet_control import IMPATIENT, all_arrive, cells, order, states
 from tests.world.floors import fleet_setup_of
 
 ROWS = ["E" + "." * 9 + "S" + "." * 69, "." * 80]
@@ -46,3 +46,28 @@ def test_a_carrier_that_is_heard_to_stand_is_waited_for_wherever_the_paused_plac
     assert states(site, "a") == {State.PICKED_UP}
     order(site, "pause", "on-the-way", False)
     assert all_arrive(site, "a")
+
+
+@pytest.mark.parametrize("down_s", [18, 100], ids=["back-before-the-pause", "back-during-it"])
+def test_a_carrier_that_a_pause_stops_on_its_way_to_ask_at_another_chute_is_waited_for(down_s):
+    """Bug 3480. It hears of the pause from a second robot, and no station hears it afterwards."""
+    rows = ["E" + "." * 7 + "S" + "." * 60 + "S", "." * 70]
+    site = SimSite(
+        fleet_setup_of(rows, "", [(1, 1), (2, 1)]),
+        ConfigOverrides(places={"far": (23, 0, 60, 1)}, induct={"standstill_max_s": 300}),
+    )
+    site.run(2)
+    request = TaskRequest("a", EJECT, ejects=(EJECT, EJECT + 1))
+    assert site.ask(HOME, "submit", request).code is StatusCode.SAVED
+    assert site.run(30, site.physics.carriers, step_s=0.1)
+    (carrier,) = site.physics.carriers()
+    site.run(3)
+    site.crash(EJECT, for_s=down_s)
+    site.run(12)
+    site.save("b", EJECT + 1)
+    assert site.run(60, lambda: cells(site)[carrier] % 70 >= 23, step_s=0.1)
+    order(site, "pause", "far", True)
+    site.run(500, step_s=5)
+    assert cells(site)[carrier] % 70 >= 23 and states(site, "a") == {State.PICKED_UP}
+    order(site, "pause", "far", False)
+    assert all_arrive(site, "ab")

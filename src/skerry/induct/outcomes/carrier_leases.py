@@ -188,7 +188,9 @@ class CarrierLeases:
         orders = self._context.orders
         for task, timer in self.timers.items():
             row = self._ledger.rows.get(task)
-            if orders.has_a_pause and row and self._may_be_stopped(row):
+            if row and row.picked and timer.reach_s is None and now >= timer.overdue_at:
+                timer.reach_s = self.trips.reach_s(row)  # it takes a search of the floor
+            if orders.has_a_pause and row and self._may_be_stopped(row, timer):
                 self._hold(timer, row, now)
             if self.is_paused(timer, now):
                 continue
@@ -197,14 +199,12 @@ class CarrierLeases:
                 continue
             if timer.age_s is not None and self._ledger.in_touch:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
-            if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
-                timer.reach_s = self.trips.reach_s(row)
 
     def is_paused(self, timer: CarrierTimer, now: float) -> bool:
         orders = self._context.orders
         return orders.fleet_is_paused or (orders.has_a_pause and now < timer.paused_until)
 
-    def _may_be_stopped(self, row: Row) -> bool:
+    def _may_be_stopped(self, row: Row, timer: CarrierTimer) -> bool:
         """By a pause that is in force. One that has left its planned way, or may have, can be anywhere."""
         if not row.picked or row.rejected or self.trips.has_lost_its_carrier(row):
             return False
@@ -218,7 +218,8 @@ class CarrierLeases:
         )
         if self._context.orders.fleet_is_paused or has_turned_off:
             return True
-        return self._pauses.may_stop(self._ledger.owner, row.eject, self.trips.planned_m(row, companions))
+        trip_m = self.trips.planned_m(row, companions, timer.reach_s or 0.0)
+        return self._pauses.may_stop(self._ledger.owner, row.eject, trip_m)
 
     def _hold(self, timer: CarrierTimer, row: Row, now: float) -> None:
         """When an operator's pause ends, the carrier has the time for a whole trip from anywhere.

@@ -90,10 +90,13 @@ class TripAllowances:
         stops_s = len(companions) * context.handling_s + len(set(chutes) - {row.eject}) * ASK_NEXT_DOOR_S
         return longest_s - way_s(start, row.eject) + stops_s + self._config.dwell_s * has_room
 
-    def planned_m(self, row: Row, companions: Sequence[Row]) -> float:
-        """No less than its carrier drives from its belt to its chute, by way of the others of its tour."""
+    def planned_m(self, row: Row, companions: Sequence[Row], reach_s: float) -> float:
+        """No less than its carrier drives from its belt to its chute, by way of the others of its tour.
+
+        It may go on unseen to ask the way. `reach_s` is for that trip, there and back.
+        """
         tour_s = self._companions_s(self._ledger.owner, row, companions)
-        return (self.drive_s(row) + tour_s) * self._speed_m_s(row)
+        return (self.drive_s(row) + tour_s + reach_s / 2) * self._speed_m_s(row)
 
     def rest_of_tour_s(self, row: Row, companions: Sequence[Row], start: NodeId) -> float:
         return self._companions_s(start, row, list(filter(is_aboard, companions)))
