@@ -5,13 +5,14 @@ from dataclasses import replace
 import pytest
 
 from skerry.floors.floor import Cell, parse_floor
-from skerry.model.equipment import BatteryModel, Equipment
+from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.ports import Docking
 from skerry.model.strategy import Availability, Bidder
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "C" + "." * 59 + "S")
 NEAR, FAR = FLOOR.chargers
+WIDE = ["." * 60, "E.......C" + "." * 50 + "S", *["." * 60] * 3]
 BATTERY = BatteryModel(run_s=1000, charge_s=100)
 """At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. The allowance is
 10%, and the margin 15%."""
@@ -30,10 +31,11 @@ def robot(
     charge: float,
     docking: Docking = Docking.NONE,
     battery: BatteryModel = BATTERY,
+    **equipment: TrafficSettings,
 ) -> Bidder:
     rig.robots.add(me)
     member = rig.members[me] = Member(rig, me)
-    member.context = replace(member.context, equipment=Equipment(battery=battery))
+    member.context = replace(member.context, equipment=Equipment(battery=battery, **equipment))
     member.context.robots = rig.robots
     member.participant = bidder = rig.strategy.bidder(member.context, member)
     report(rig, me, cell, charge, docking)
@@ -341,3 +343,16 @@ def test_a_charger_that_was_wrongly_taken_for_blocked_is_cleared_by_the_next_rob
     report(rig, 1, NEAR, 1.0, Docking.ON_CHARGER)
     rig.run(8)
     assert mistaken.charger == NEAR
+
+
+@pytest.mark.parametrize(("others_charge", "goes"), [(0.05, False), (0.15, True)])
+def test_a_solid_robot_leaves_a_charger_to_one_that_is_about_to_run_flat(
+    others_charge: float, goes: bool
+) -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 5\nwidth 60\nmap\n" + "\n".join(WIDE)))
+    rig.station()
+    for me, charge in enumerate([others_charge, 0.2]):
+        robot(rig, me, 4 + 60 * (1 + me), charge, traffic=TrafficSettings())
+    rig.run(4)
+    low, other = (rig.members[me].participant for me in (0, 1))
+    assert low.charger == rig.floor.chargers[0] and other.charger == (low.charger if goes else None)

@@ -177,7 +177,7 @@ class DefaultBidder(BidderSteps):
         self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
         gap_s = _review_gap_s(self._availability, now - self._availability_at, self._gossip.slowness)
         self._review_s = logical_now_s + gap_s * (0.5 + self._context.random.random())
-        self.goal, self.charger = self._planner.heading, self._planner.charger
+        self.goal, self.charger = self._planner.heading, self._planner.charger_to_drive_to(logical_now_s)
         self._renew(now, logical_now_s)
 
     def _renew(self, now: float, logical_now_s: float) -> None:
