@@ -21,7 +21,7 @@ def test_no_failure_is_expected_in_any_other_way() -> None:
 def test_the_readme_names_each_kind_of_open_bug_but_for_the_lesser_faults() -> None:
     section = (TESTS.parent / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
     page = (TESTS.parent / "docs" / "known-issues.md").read_text().split("### Lesser faults")[0]
-    kinds = re.findall(r"^### ([^,\n]+).*\n\n\| bug", page, re.MULTILINE)
+    kinds = re.findall(r"^### (.+)\n\n(?:\w.*\n\n)?\| bug", page, re.MULTILINE)
     assert re.findall(r"^- \*\*(.+?)\.\*\*", section, re.MULTILINE) == kinds
 
 
