@@ -17,3 +17,5 @@ Nothing. Bug 702 shows that more timers don't end such jams. Passages that are s
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
 
 [Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.
+
+[Bug 3251](3251-a-long-red-was-run.md) was one cause, and is fixed. A trip still takes over 300 s in 3 of 12 seeds, since a green lets only six robots drive straight across.

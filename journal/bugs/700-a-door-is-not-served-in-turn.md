@@ -30,3 +30,5 @@ So is `test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage`
 The rules that this entry describes have been replaced, and the bug is still open. [Entry 2520](../2520-lanes-and-lights.md#what-it-achieved) has the figures.
 
 [Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.
+
+[Entry 3250](../3250-overload-and-lights.md#lights) has mended the plain door, whose test is no longer marked. The chute in a passage is still open.

@@ -36,3 +36,5 @@ The rules that this entry describes have been replaced, and the bug is still ope
 [Entry 2900](../2900-backing-out-and-feeding-a-bay.md) has shortened these waits, but the bug is still open.
 
 In season.toml with two load positions (seed 102), an empty robot circled for 63 s in a crowd of spare robots at a full line, beside one that had crashed. It is listed under 1225 for its length and its crowd, and was not traced further.
+
+Seed 32,370,003 has a stand of 62 s, in which a slow vehicle drives twice round one small loop. After [entry 3250](../3250-overload-and-lights.md), the floors of 1225 pass their first three runs by chance, and one fails in 4 runs of 12. So the test now makes five.
