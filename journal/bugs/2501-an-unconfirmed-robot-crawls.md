@@ -7,7 +7,10 @@ On racetrack.toml a lone robot crawled for 87 s. Induct stations that can't conf
 
 **Cause.** A robot can't tell an old disk from its latest, and a later plan may have reversed a lane. So only the speed against a lane is safe until [an induct station has confirmed its plan](../2240-grants-at-crossings.md#the-robot). That answer travels by wire and by one hop of radio, and robots don't relay it.
 
+A carrier's lease now allows for such a crawl ([bug 3301](3301-a-crawling-carrier-is-given-up.md)), so it seldom costs a parcel.
+
 **Test.** Seed 37400236 in `tests/pilot/test_open_scanner_seeds.py`.
 
 **What might fix it.** Robots could relay the question and its answer, which needs a route to a station, since the answer must be newer than the robot's start. That would help a large fleet, but not a lone robot.
-A disk that shows that it is no copy could vouch for its plan after a restart, but not at a first start, as in this seed, nor after the robot was marked as switched off. Creeping at junctions alone is no fix, since it leaves a vehicle free to meet another head on at full speed.
+A disk that shows that it is no copy could vouch for its plan after a restart, but not at a first start, as in this seed, nor after the robot was marked as switched off. A neighbour can't vouch for the plan: it may not yet have answered a roll call that this robot answered before its restart.
+Creeping at junctions alone is no fix, since it leaves a vehicle free to meet another head on at full speed.
