@@ -45,6 +45,7 @@ These are from navigators and pilots alone, on the fuzzer's layouts with up to 1
 - Remembering for 10 s the cell before which a vehicle was kept waiting: 315 against 326.
 - Taking a standing robot for dead after 45 s in place of 20: 321 against 332.
 - Rests that don't grow with the time that it took to get away: 494 against 496.
+- Backing up round bends of up to 60°, by turns in parts. It freed fuzz seed 37340003, where two queues meet on crossing loops with no radio. But on two sets of 24 layouts with no radio, deliveries went from 216 to 211 and from 364 to 375, and as many were stuck at the end. That was too little for a new kind of turn.
 - Navigators that wait 8 s more on grids too gained 1 to 5% there, but had more stands of 45 s on the sorter. Promise 7 has little margin on such floors, so it was left out.
 
 ## The mouth of a passage, on a grid
