@@ -40,6 +40,15 @@ These are from navigators and pilots alone, on the fuzzer's layouts with up to 1
 | one cell more each time (kept) | 227 | 12,402 | 4 |
 | a random number of cells | 231 | 13,029 | 11 |
 
+On 24 layouts that no choice had been tried on, all changes together did this. **With no radio they gained nothing that shows.**
+
+| radio | deliveries | stuck | layouts with a stand of over 100 s | stuck at the end |
+| --- | --- | --- | --- | --- |
+| good | 292 to 396 | 1,855 to 572 | 3 to 0 | 2 to 0 |
+| none | 207 to 221 | 9,452 to 9,778 | 15 to 16 | 6 to 10 |
+
+On racetrack.lif, sixteen virtual VDA 5050 vehicles on real nodes delivered 70 of 80 parcels in time, in place of 56. [That floor can't deliver all](2862-who-creeps-on-tracks.md).
+
 ## What gained nothing
 - Ignoring every rule after a wait of 15 s, before the other changes: 271 deliveries against 286.
 - Remembering for 10 s the cell before which a vehicle was kept waiting: 315 against 326.

@@ -10,8 +10,8 @@ Creeps of 5 to 12 s at oblique junctions also make the navigator take a slow tri
 **What has been done.** Pilots now compare their paths, one grant covers a whole junction, and with no radio they back further out ([2880](../2880-where-vehicles-wait-on-tracks.md)). That ended the deadlocks on racetrack.lif, but most of the fuzzer's layouts still have a stand of a minute under a load that never ends.
 In those that were traced, a stream kept a vehicle out of a merge, vehicles drove against a lane at a crawl to leave a jam, or a navigator changed its route faster than its vehicle could turn. With no radio, two closed-up queues at a sharp merge can still block each other for good (the floor of seed 37100023), and four vehicles get round a hairpin within 20 minutes in only two runs of six.
 
-[Entry 3300](../3300-waits-for-good-on-tracks.md) then ended the waits for good with a working radio. About half of those layouts still have a stand of a minute under such a load.
-With no radio, 4 of 32 were stuck after 400 s. One of them can't be undone by backing up: a dead end of 1 m and a loop join one junction, and a vehicle at the end of each bars a third that has turned between them.
+[Entry 3300](../3300-waits-for-good-on-tracks.md) then ended the waits for good with a working radio. A third to a half of those layouts still have a stand of a minute under such a load.
+With no radio, a quarter of them or more are stuck after 400 s, as before. Queues that meet on crossing curves can't back round the bends (seed 37340003). One jam can't be undone by backing up: a dead end of 1 m and a loop join one junction, and a vehicle at the end of each bars a third that has turned between them.
 On a crowded layout, a carrier can also miss the green of its chute's dead end again and again, since it comes back later than it means to (seed 37330030).
 
 **Tests.** Seed 37278044 in `tests/pilot/test_open_scanner_seeds.py`, and the hairpin with no radio in `tests/pilot/test_pilot.py`.
