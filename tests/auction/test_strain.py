@@ -3,6 +3,8 @@
 from collections import Counter
 from math import inf
 
+import pytest
+
 from skerry.auction.gossip.strain import Strain
 from tests.auction.rig import INDUCT, TICK_S, Rig
 
@@ -40,16 +42,21 @@ def test_strain_lasts_as_long_as_alarms_are_late_though_each_is_followed_by_a_pr
     assert strain.late_s == 0
 
 
-def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_that_lasts() -> None:
+@pytest.mark.parametrize("station_asks", [False, True])
+def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_that_lasts(
+    station_asks: bool,
+) -> None:
+    """Its replies to a station that asks can use up its frames. But a reply repairs both sides too."""
     rig = Rig()
     rig.station()
     rig.robot(0, 90)
     rig.run(3)
     robot, answers = rig.members[0], Counter()
     robot.participant._gossip._store.digest ^= 1
-    rig.members[INDUCT].participant._gossip._count = lambda counter: answers.update([counter])
-    # A reply to the station's question would use up the robot's frame, and hide how often it asks.
-    rig.members[INDUCT].participant._gossip._anti_entropy._rested_s = inf
+    for node, member in rig.members.items():
+        member.participant._gossip._count = lambda counter, node=node: answers.update([(node, counter)])
+    if not station_asks:
+        rig.members[INDUCT].participant._gossip._anti_entropy._rested_s = inf
     for _ in range(2):
         answers.clear()
         for _ in range(40):
@@ -57,4 +64,6 @@ def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_tha
             rig.run(0.2 - TICK_S)
             robot.running = True
             rig.run(TICK_S)
-    assert 1 <= answers["gossip_summary_answered"] <= 10
+    asked, replied = (answers[node, "gossip_summary_answered"] for node in (INDUCT, 0))
+    assert asked <= 10 and asked + replied >= 1
+    assert station_asks or asked >= 1

@@ -413,6 +413,15 @@ class TestCannotSave:
         in_office = (Note(station, "epoch", {"epoch": 2}, t=67) for station in (INDUCT, *MIRRORS, STRANGER))
         assert refused(*history, *in_office) == NEEDLESS
 
+    def test_a_confirmed_station_that_never_takes_office_has_no_excuse_until_it_crashes(self) -> None:
+        named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}
+        down, up = crashed(EJECT, 59, 60)
+        history = [Note(INDUCT, "plan_signed", {"hosts": named}, t=0), replace(down, disk="empty"), up]
+        for station in (INDUCT, *MIRRORS, STRANGER):
+            confirmed = Note(station, "plan_confirmed", {"version": 1}, t=66)
+            history += [*crashed(station, 60, 61), confirmed, *crashed(station, 200, 201)]
+        assert refused(*history) == NEEDLESS
+
     def test_so_does_a_retirement_that_leaves_two_hosts(self) -> None:
         def restarted_at(t: float, hosts: str = "abc") -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

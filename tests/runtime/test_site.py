@@ -16,6 +16,27 @@ from skerry.model.errors import BadInput
 from skerry.transfer.belt import _Entry
 from tests.runtime.bench import ENV, ROOT, SKERRY, bench, eventually, skerry
 
+# The guide has no examples of these requests. They go on from its last one.
+AFTER_THE_GUIDE = """```console
+$ curl -s "$URL/v1/tasks?state=cancelled&after=P-1" -H "Authorization: Bearer $TOKEN"
+{"tasks":[{"id":"P-2",...},{"id":"P-2",...}],"next":null}
+$ curl -s $URL/v1/station -H "Authorization: Bearer $TOKEN"
+{"name":"induct-0","ready":true,..."protection":"none",..."mirrors":[],...}
+$ curl -s $URL/v1/robots -H "Authorization: Bearer $TOKEN"
+{"listening_s":..."robots":[{"name":"robot-0","age_s":...,"place":{...},"activity":...}],"drained":[],\
+"added_s":{},"drain_versions":{...}}
+$ curl -s $URL/v1/ejects -H "Authorization: Bearer $TOKEN"
+{"listening_s":..."ejects":[{"name":"eject-0","age_s":...},{"name":"eject-1",...}],"chutes":[],...}
+$ skerry status | grep ^robots:
+robots: 1 ...
+$ curl -s $URL/metrics | grep ^skerry_tasks_waiting
+skerry_tasks_waiting 0.0
+$ curl -s $URL/v1/batch/submit -H "Authorization: Bearer $TOKEN" \
+    -d '{"tasks": [{"id": "P-1", "eject": "eject-1", "scanned_at": "2027-01-31T16:00:00Z", \
+    "cutoff": "2040-01-31T17:00:00Z"}, {"id": "P-4"}]}'
+{"answers":[{"status":200,..."task":{"id":"P-1",...},{"status":422,"detail":"eject: Field required",...}]}
+```"""
+
 
 def examples(page):
     """Each `$ command` of the page's console blocks, and a pattern for its output: `...` is any text."""
@@ -31,7 +52,7 @@ def follow_the_guide(site):
     program = f'skerry() {{ {shlex.join(SKERRY)} "$@"; }}; '
     guide = list(examples((ROOT / "docs" / "integration.md").read_text()))
     assert len(guide) > 10
-    for command, pattern in guide:
+    for command, pattern in (*guide, *examples(AFTER_THE_GUIDE)):
         if node := re.fullmatch(r"skerry \w+ \S+/(\S+)\.toml &", command):
             site.start(node[1])
             continue
