@@ -40,11 +40,21 @@ These are from navigators and pilots alone, on the fuzzer's layouts with up to 1
 | one cell more each time (kept) | 227 | 12,402 | 4 |
 | a random number of cells | 231 | 13,029 | 11 |
 
+On 24 layouts that no choice had been tried on, all changes together did this. **With no radio they gained nothing that shows.**
+
+| radio | deliveries | stuck | layouts with a stand of over 100 s | stuck at the end |
+| --- | --- | --- | --- | --- |
+| good | 292 to 396 | 1,855 to 572 | 3 to 0 | 2 to 0 |
+| none | 207 to 221 | 9,452 to 9,778 | 15 to 16 | 6 to 10 |
+
+On racetrack.lif, sixteen virtual VDA 5050 vehicles on real nodes delivered 70 of 80 parcels in time, in place of 56. [That floor can't deliver all](2862-who-creeps-on-tracks.md).
+
 ## What gained nothing
 - Ignoring every rule after a wait of 15 s, before the other changes: 271 deliveries against 286.
 - Remembering for 10 s the cell before which a vehicle was kept waiting: 315 against 326.
 - Taking a standing robot for dead after 45 s in place of 20: 321 against 332.
 - Rests that don't grow with the time that it took to get away: 494 against 496.
+- Backing up round bends of up to 60°, by turns in parts. It freed fuzz seed 37340003, where two queues meet on crossing loops with no radio. But on two sets of 24 layouts with no radio, deliveries went from 216 to 211 and from 364 to 375, and as many were stuck at the end. That was too little for a new kind of turn.
 - Navigators that wait 8 s more on grids too gained 1 to 5% there, but had more stands of 45 s on the sorter. Promise 7 has little margin on such floors, so it was left out.
 
 ## The mouth of a passage, on a grid
