@@ -158,7 +158,10 @@ class CarrierLeases:
         """The ledger has committed nothing for so long."""
         give_up_s = self._config.give_up_s
         for task, timer in self.timers.items():
-            if stalled_s >= give_up_s and not timer.away_s and (row := self._ledger.rows.get(task)):
+            row = self._ledger.rows.get(task)
+            if row is None or not (row.picked or row.permits or row.carrier != NOBODY):
+                continue  # it is on a retired station's belt, so no carrier can have been held up
+            if stalled_s >= give_up_s and not timer.away_s:
                 timer.away_s = self._away_s(row)
             if timer.missed_s < self._summed_patience_s:
                 timer.extend(now + max(give_up_s, timer.away_s, timer.reach_s or 0.0))
@@ -185,7 +188,9 @@ class CarrierLeases:
         orders = self._context.orders
         for task, timer in self.timers.items():
             row = self._ledger.rows.get(task)
-            if orders.has_a_pause and row and self._may_be_stopped(row):
+            if row and row.picked and timer.reach_s is None and now >= timer.overdue_at:
+                timer.reach_s = self.trips.reach_s(row)  # it takes a search of the floor
+            if orders.has_a_pause and row and self._may_be_stopped(row, timer):
                 self._hold(timer, row, now)
             if self.is_paused(timer, now):
                 continue
@@ -194,14 +199,12 @@ class CarrierLeases:
                 continue
             if timer.age_s is not None and self._ledger.in_touch:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
-            if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
-                timer.reach_s = self.trips.reach_s(row)
 
     def is_paused(self, timer: CarrierTimer, now: float) -> bool:
         orders = self._context.orders
         return orders.fleet_is_paused or (orders.has_a_pause and now < timer.paused_until)
 
-    def _may_be_stopped(self, row: Row) -> bool:
+    def _may_be_stopped(self, row: Row, timer: CarrierTimer) -> bool:
         """By a pause that is in force. One that has left its planned way, or may have, can be anywhere."""
         if not row.picked or row.rejected or self.trips.has_lost_its_carrier(row):
             return False
@@ -215,7 +218,8 @@ class CarrierLeases:
         )
         if self._context.orders.fleet_is_paused or has_turned_off:
             return True
-        return self._pauses.may_stop(self._ledger.owner, row.eject, self.trips.planned_m(row, companions))
+        trip_m = self.trips.planned_m(row, companions, timer.reach_s or 0.0)
+        return self._pauses.may_stop(self._ledger.owner, row.eject, trip_m)
 
     def _hold(self, timer: CarrierTimer, row: Row, now: float) -> None:
         """When an operator's pause ends, the carrier has the time for a whole trip from anywhere.
