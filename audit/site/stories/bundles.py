@@ -314,6 +314,22 @@ def long_pauses(stage: Stage) -> None:
     operator.pause_for("aisle", lambda: time.sleep(lasts_s))
 
 
+@story("M1")
+def pauses_in_pauses(stage: Stage) -> None:
+    """While the fleet stands, a place is paused too, which takes some robots' targets away."""
+    _open(stage)
+    operator = _Operator(stage)
+
+    def pause_the_aisle() -> None:
+        time.sleep(3)
+        operator.order("aisle", True)
+        time.sleep(2)
+        operator.order("aisle", False)
+
+    for _ in range(6):
+        operator.pause_for(None, pause_the_aisle)
+
+
 @story("F4")
 def a_far_place_is_paused(stage: Stage) -> None:
     """A plan tries to rename it. Then a carrier dies 50 m away from it, and stays dead."""
