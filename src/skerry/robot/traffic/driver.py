@@ -27,6 +27,7 @@ from skerry.robot.traffic.trail import Trail
 _PATIENCE = 0.2  # of the time that it takes to move up by one cell
 _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
 _STANDING_S, _STANDING_FACTOR = 6.0, 5
+_STANDING_IF_BLIND_S = 3.0  # a vehicle with a scanner has to creep into the other lane
 _REMEMBERED_S = 30.0
 _PARKED_REMEMBERED_S = 200.0
 _IN_A_PASSAGE_S = 60.0  # of a robot that it sees there, and can't pass
@@ -327,7 +328,8 @@ class Driver:
         costs_s = {cell: cost_s for cell, (cost_s, until) in self._shunned.items() if self.now < until}
         passages = self.road_map.passages
         for cell, (first_at, last_at) in self._seen.items():
-            cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
+            cost_s = _STANDING_IF_BLIND_S if self.road_map.is_blind else _STANDING_S
+            cost_s += _STANDING_FACTOR * (last_at - first_at)
             if self.here in passages.inside and cell in passages.block_at and last_at == self.now:
                 cost_s += _IN_A_PASSAGE_S
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
