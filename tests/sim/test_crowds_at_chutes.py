@@ -1,6 +1,7 @@
 """Twenty solid carriers for one chute, whose task has one other."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -106,3 +107,14 @@ def test_no_chute_beside_another_of_the_tasks_is_a_place_to_wait():
     site.run(5)
     crowds = site.simulation.hosts[0].node._course._crowds
     assert not any(map(crowds.is_clear, range(OTHER + 1, CROWDED)))
+
+
+def test_a_slow_carrier_that_is_alone_finds_no_crowd():
+    """Bug 3521."""
+    toml = "fleet = {robots = 1, accel_m_s2 = 0.5, turn_s = 1}\n[traffic]\nsense_s = 0.05\n"
+    site = SimSite(fleet_setup_of(ROWS, toml))
+    site.run(2)
+    for chute, other in (EJECT, EJECT + 1), (EJECT + 1, EJECT):
+        site.ask(HOME, "submit", TaskRequest(f"p{chute}", chute, ejects=(chute, other)))
+        assert site.run(300, partial(site.has_ended, f"p{chute}"))
+    assert "robot_asked_next_door" not in site.simulation.writer.history().counters

@@ -56,8 +56,10 @@ class Crowds:
         self._due_at = inf
 
     def finds_no_place(self, chute: NodeId, state: VehicleState, exact_cell: Cell, now: float) -> bool:
+        """A robot has a place as soon as it holds a cell of the bay, though it may not be there yet."""
         floor = self._context.floor
-        if state.halted or exact_cell in layout_of(floor, self._context.equipment).bays[chute].cells:
+        places = layout_of(floor, self._context.equipment).bays[chute].cells
+        if state.halted or exact_cell in places or state.stop_cell in places:
             self._due_at = inf
         elif state.docking is Docking.WAITING_FOR_BERTH:
             self._due_at = -inf
