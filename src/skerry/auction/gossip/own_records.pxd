@@ -11,6 +11,7 @@ cdef class OwnRecords:
     cdef long long _me
     cdef ClaimTable _table
     cdef Inward _inward
+    cdef object _waves, _naps
 
     @cython.locals(record=bytes)
     cpdef overhear(self, list records, double logical_now_s)

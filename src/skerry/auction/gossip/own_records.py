@@ -15,18 +15,22 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.listing import has_parcel
 from skerry.auction.consensus.records import KEY_BYTES
 from skerry.auction.gossip.inward import Inward
+from skerry.auction.gossip.naps import Naps
+from skerry.auction.gossip.waves import Waves
 from skerry.model.node_names import NOBODY, NodeId
 
-_WAVE_DUE_S = 0.7
+_LEAST_WAIT_S, _MOST_WAIT_S = 0.7, 1.3
+"""For a wave. A flood after the longest wait must still arrive within the 2 s of promise 3."""
 
 
 class OwnRecords:
-    def __init__(self, me: NodeId, table: ClaimTable, inward: Inward) -> None:
+    def __init__(self, me: NodeId, table: ClaimTable, inward: Inward, waves: Waves, naps: Naps) -> None:
         self.due_s = inf
         """When `take_floods` next has something to do."""
         self._me = me
         self._table = table
         self._inward = inward
+        self._waves, self._naps = waves, naps
         self._awaited: dict[bytes, tuple[bytes, float]] = {}
         """By key, the latest record and when a wave should have brought it. The earliest is first."""
         self._to_tell: dict[bytes, None] = {}
@@ -84,5 +88,7 @@ class OwnRecords:
 
     def _await(self, record: bytes, logical_now_s: float) -> None:
         self._awaited.pop(record[:KEY_BYTES], None)
-        self._awaited[record[:KEY_BYTES]] = record, logical_now_s + _WAVE_DUE_S
-        self.due_s = min(self.due_s, logical_now_s + _WAVE_DUE_S)
+        wait_s = self._waves.there_and_back_s(self._naps.round_trip_s)
+        due_s = logical_now_s + min(max(wait_s, _LEAST_WAIT_S), _MOST_WAIT_S)
+        self._awaited[record[:KEY_BYTES]] = record, due_s
+        self.due_s = min(self.due_s, due_s)

@@ -1,6 +1,6 @@
 cimport cython
 
-cdef double inf, _RECENT_S, _BUSY_GAIN, _CALM_SHARE
+cdef double inf, _RECENT_S, _HEARD_RECENT_S, _BUSY_GAIN, _CALM_SHARE
 cdef long long NO_DEPTH, NOBODY, _WAVE_WEIGHT, _PARENTS, _STRICT_TURNS, _RANKS, _TICKS_SENT
 
 @cython.final

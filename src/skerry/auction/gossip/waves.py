@@ -25,6 +25,9 @@ from skerry.model.node_names import NOBODY, NodeId
 
 _RECENT_S = 0.8
 """A wave shows the way for so long after its tick."""
+_HEARD_RECENT_S = 0.55
+"""And for at least so long after it has come, since it can take most of that time to cross a large floor."""
+_ROUND_TRIPS_A_HOP = 0.5
 _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
@@ -62,6 +65,10 @@ class Waves:
     def are_on(self, logical_now_s: float) -> bool:
         return logical_now_s < self._recent_until_s
 
+    def there_and_back_s(self, round_trip_s: float) -> float:
+        """By when a record that sets out for the root should have come back in a wave."""
+        return self._wave_s + _ROUND_TRIPS_A_HOP * self._depth * round_trip_s
+
     def parent(self, turn: int) -> NodeId:
         """They take turns, the best first. In later turns, neighbours at the node's own depth count too."""
         count, below = 1, self._depth + (turn >= _STRICT_TURNS)
@@ -78,6 +85,7 @@ class Waves:
             self._outranked_until_s = max(self._outranked_until_s, self._recent_until(number))
         if number > self.number:
             self._follow(number, depth + 1)
+            self._recent_until_s = max(self._recent_until_s, sent_s + _HEARD_RECENT_S)
         if number == self.number and depth <= self._depth:
             self._depth = min(self._depth, depth + 1)
             self._note_parent(sender, depth)
