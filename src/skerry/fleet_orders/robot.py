@@ -1,6 +1,6 @@
 """A robot's side of the orders. It keeps those that it follows on its disk, so a restart ends none."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from math import inf
 
@@ -9,7 +9,6 @@ from msgspec import DecodeError, msgpack
 from skerry.fleet_orders.places import cells_in
 from skerry.fleet_orders.relay import OrderRelay, unproven
 from skerry.fleet_orders.subjects import FLEET, digest_of, is_about_a_place, is_in_force, subject_of
-from skerry.floors.floor import Cell
 from skerry.model.ledger_rows import ServiceState
 from skerry.model.ports import Disk, DiskError, NodeContext
 
@@ -40,11 +39,6 @@ class RobotOrders:
     def learn(self, states: Iterable[ServiceState], now: float) -> None:
         for state in states:
             self.relay.learn(state, now)
-
-    def to_avoid(self, crowded: Collection[Cell]) -> Collection[Cell]:
-        """The cells that routes are to go round."""
-        paused = self._context.orders.paused_cells
-        return {*paused, *crowded} if paused and crowded else paused or crowded
 
     def step(self, now: float) -> bool:
         """Call it when `relay.due` has come. True if the orders that this robot follows have changed."""

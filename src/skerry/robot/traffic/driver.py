@@ -40,6 +40,7 @@ _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
 _CROWDED_COST = 2 * STEP_COST
+_PAUSED_COST = 20 * STEP_COST  # a route that only cuts a paused place's corner ends there too
 _MOST_HELD = 4
 _SALTS = 1 << 16
 
@@ -61,6 +62,7 @@ class Driver:
         self.trail = Trail(road_map.floor.apart_m, state.cell, now)
         self.obstacles = Obstacles()
         self.crowded: Collection[Cell] = ()
+        self.paused: Collection[Cell] = ()
         self.fleet_size = 1
         self.trip_began_at, self._is_urgent = now, False
         self.due = inf
@@ -111,6 +113,11 @@ class Driver:
     @property
     def has_a_neighbour(self) -> bool:
         return any(cell in self.road_map.ground.around(self.here) for cell in self.state.sight)
+
+    @property
+    def is_at_a_paused_place(self) -> bool:
+        """Its next cell is in one."""
+        return self.ahead(1) in self.paused and self.here not in self.paused
 
     @property
     def has_precedence(self) -> bool:
@@ -264,10 +271,13 @@ class Driver:
         self._plan([self.here])
 
     def ways_out(self, count: int, *, passes_lights: bool = False) -> dict[Cell, float]:
-        """So many cells, with the seconds that it would cost to drive to each, the cheapest first."""
+        """So many cells, with the seconds that it would cost to drive to each, the cheapest first.
+
+        None is in a paused place or behind one, since the robot would stand at its edge until the resume.
+        """
         router = self.road_map.router
         router.minds_parking, router.breaks_rules = False, self._is_shut_in
-        passages, tolls = self.road_map.passages, self._tolls()
+        passages, tolls = self.road_map.passages, self._tolls() | dict.fromkeys(self.paused, BARRED)
         if not (passes_lights or passages.depths.get(self.here)):
             tolls |= dict.fromkeys(passages.entrances, BARRED)
         costs = router.nearest(self.here, self._heading, tolls, count)
@@ -276,6 +286,8 @@ class Driver:
 
     @property
     def _is_shut_in(self) -> bool:
+        if self.is_at_a_paused_place:  # its lane may lead nowhere else
+            return True
         if self.blocker is None:
             return False
         waits = self.road_map.is_blind or self.suspects_a_dead_one
@@ -333,7 +345,8 @@ class Driver:
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
         for cell in self._jammed if self.escapes else ():
             costs_s[cell] = costs_s.get(cell, 0.0) + _JAMMED_S
-        tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | {
+        tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | dict.fromkeys(self.paused, _PAUSED_COST)
+        tolls |= {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
         tolls |= {cell: BARRED - 1 for cell in self.obstacles.staying if cell != self._goal}

@@ -121,6 +121,7 @@ class TrafficNavigator:
             self._lights = Lights(driver, self._context, self.clock)
             self.clock.at(now)
         driver.crowded, driver.fleet_size = self.crowded, len(self._context.robots)
+        driver.paused = self._context.orders.paused_cells
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
         if self._state.recalled_to is not None:
@@ -139,6 +140,8 @@ class TrafficNavigator:
             self._waits_at_its_light = False
             if driver.can_drive:
                 self._change(driver, self._next_manoeuvre(driver))
+            elif driver.is_at_a_paused_place and driver.stands:
+                self._change(driver, self._stack[-1].start())  # by another way, or to another cell
             driver.send(self._lights.halt())
             self._settled_at = min(self._settled_at, now) if self.is_settled else inf
         is_blocked = (driver.blocker is not None or driver.is_at_a_light) and not self.is_settled
