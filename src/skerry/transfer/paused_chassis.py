@@ -18,6 +18,7 @@ class PausedChassis:
         self._orders = context.orders
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
         self._pose: Pose | None = None
+        self._goal: Cell | None = None  # the last that the vehicle was given
         self.is_held = False
         """The vehicle counts as halted, and only because of a pause."""
 
@@ -25,11 +26,12 @@ class PausedChassis:
         if self._follower is None:
             return self.pursue(route[-1], now)
         if not self._orders.has_a_pause:
-            self._pose, self.is_held = self._follower.follow(route, now), False
+            self._pose, self._goal, self.is_held = self._follower.follow(route, now), route[-1], False
             return self._pose
         if self._must_stand(self._pose):
             return self.pursue(route[-1], now)
         allowed = self._short_of_a_pause(route)
+        self._goal = allowed[-1]
         self._pose = pose = self._follower.follow(allowed, now)
         if pose is None or allowed == route:
             self.is_held = False
@@ -38,6 +40,7 @@ class PausedChassis:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         if not self._orders.has_a_pause or isinstance(aim, Lift):
+            self._goal = aim.cell if isinstance(aim, Lift) else aim
             self._pose, self.is_held = self._chassis.pursue(aim, now), False
             return self._pose
         stood, pose = self._must_stand(self._pose), self._approach(aim, now)
@@ -46,11 +49,13 @@ class PausedChassis:
         return self._approach(aim, now)
 
     def _approach(self, goal: Cell | None, now: float) -> Pose | None:
-        """A vehicle that has to stand keeps the berth or the charger on whose cell it is."""
+        """A vehicle that has to stand keeps the berth or the charger that it has reached. It gets no new
+        goal, since even its own cell's middle may be a drive away."""
         stands = self._must_stand(last := self._pose)
-        is_there = last is not None and goal == last.cell and last.stop_cell in (None, goal)
+        is_there = last is not None and goal == last.cell == self._goal and last.stop_cell in (None, goal)
         is_put_off = stands and goal is not None and not is_there
-        self._pose = pose = self._chassis.pursue(None if is_put_off else goal, now)
+        self._goal = None if is_put_off else goal
+        self._pose = pose = self._chassis.pursue(self._goal, now)
         if pose and is_put_off:
             pose = replace(pose, done=False, to_go_m=None, to_go_s=None)
         return pose and self._shown(pose, is_held=stands)
