@@ -24,7 +24,7 @@ from trials import seeds_of
 
 from skerry.floors.travel_times import TravelTimes
 from skerry.model.node_names import Kind
-from skerry.model.ports import UNKNOWN_PARCEL, NodeContext, Route, VehicleState
+from skerry.model.ports import UNKNOWN_PARCEL, NodeContext, VehicleRoute, VehicleState
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import TrafficNavigator
 from skerry_testbed.world.fleet_setup import FleetSetup
@@ -54,7 +54,7 @@ class Robot:
     def restart(self) -> None:
         self._navigator = TrafficNavigator(self._context, self)  # type: ignore[arg-type]
 
-    def follow(self, route: Route) -> None:
+    def follow(self, route: VehicleRoute) -> None:
         fleet = self.fleet
         last = fleet.holds.vehicle(self.number, fleet.now).last
         fleet.holds.follow(self.number, route[route.index(last) + 1 :] if last in route else (), fleet.now)

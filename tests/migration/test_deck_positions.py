@@ -3,7 +3,7 @@
 from msgspec import msgpack, to_builtins
 
 from skerry.migration import migrate
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import Label
 from skerry.transfer.deck import Deck, Position
 from skerry.transfer.hardware import Lift
@@ -26,7 +26,7 @@ def opened(old):
 
 
 def test_the_parcel_is_on_the_first_position_with_all_that_was_known_of_it():
-    position = Position(LABEL, "4711", doubt=(LABEL.task, Evidence.UNVOUCHED), **FLAGS)
+    position = Position(LABEL, "4711", doubt=(LABEL.task, ParcelEvidence.UNVOUCHED), **FLAGS)
     assert opened(OF_0_4) == Deck((position,), last_lift="aa", was_loaded=True, **VEHICLE)
 
 

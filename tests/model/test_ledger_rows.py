@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import (
     TRIP_MAX,
     CarrierStatus,
@@ -76,7 +76,7 @@ rows = st.builds(
     is_stranded=st.booleans(),
     permit_round=st.integers(0, 4),
     was_unseen=st.booleans(),
-    evidence=st.sampled_from(Evidence),
+    evidence=st.sampled_from(ParcelEvidence),
     hold=st.binary(max_size=1),
     trip=small,
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))

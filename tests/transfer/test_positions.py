@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.floors.floor import parse_floor
 from skerry.model.equipment import Equipment
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind
 from skerry.model.ports import UNKNOWN_PARCEL, Label, Transfer
 from skerry.runtime.drivers.bench_chassis import BenchChassis
@@ -155,8 +155,8 @@ def test_each_pick_takes_a_free_position_and_each_drop_the_one_of_its_task():
     rig.pick("A", loading=2).pick("B", "C")
     assert (rig.body.on, rig.state.room, rig.begin_pick("D")) == (["A", "B", "C"], 0, False)
     assert [(one.loading, one.evidence) for one in rig.state.loads[:2]] == [
-        (2, Evidence.SEEN),
-        (0, Evidence.SEEN),
+        (2, ParcelEvidence.SEEN),
+        (0, ParcelEvidence.SEEN),
     ]
     rig.drive_to(EJECT)
     for task in "BCA":
@@ -334,7 +334,7 @@ def test_a_drop_from_the_wrong_position_delivers_nothing_though_the_chute_counts
     assert not rig.is_delivered("A") and rig.body.in_the_chute == ["B"]
     if robot != "stays down":  # its chute hears that B may be anywhere, and turns it away
         assert (rig.aboard, rig.state.dropped) == ({0: UNKNOWN_PARCEL.task, 1: "B"}, None)
-        assert Evidence.MISTAKEN in rig.state.loads[1].evidence and not rig.begin_drop("B")
+        assert ParcelEvidence.MISTAKEN in rig.state.loads[1].evidence and not rig.begin_drop("B")
 
 
 def test_a_scanner_saves_the_parcels_that_a_wrong_drop_has_not_touched():

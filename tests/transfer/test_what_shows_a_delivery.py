@@ -7,7 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.eject.receipt_store import ReceiptEntry
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import Row
 from skerry.model.ports import Label
 from skerry.model.task_routes import Terms
@@ -271,7 +271,7 @@ def test_and_for_what_the_chutes_shows(monkeypatch):
 def test_records_that_an_earlier_release_wrote_count_as_they_did():
     row = msgpack.decode(msgpack.encode(["P", Terms(EJECT), 1, b"salt"]), type=Row)
     receipt = msgpack.decode(msgpack.encode([Label("P", HOME, EJECT), 0]), type=ReceiptEntry)
-    assert (row.needs_a_sensor, receipt.evidence) == (False, Evidence.SEEN)
+    assert (row.needs_a_sensor, receipt.evidence) == (False, ParcelEvidence.SEEN)
 
 
 @pytest.mark.parametrize(("moment", "code"), [("lifted", StatusCode.SAVED), ("before Go", StatusCode.FULL)])

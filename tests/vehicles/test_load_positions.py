@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.model.errors import BadInput
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import UNKNOWN_PARCEL
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050, convert
@@ -68,7 +68,7 @@ class AgvRig(Rig):
     def deliverable(self):
         """A parcel that may have gone down a wrong chute keeps its label, and is marked."""
         known = (one for one in self.state.loads if one.label != UNKNOWN_PARCEL)
-        return [one.label.task for one in known if Evidence.MISTAKEN not in one.evidence]
+        return [one.label.task for one in known if ParcelEvidence.MISTAKEN not in one.evidence]
 
     def lifts_ordered(self):
         actions = (one for order in self.agv.orders for node in order["nodes"] for one in node["actions"])
@@ -161,7 +161,7 @@ def test_a_parcel_that_may_be_in_a_chute_keeps_its_doubt_through_a_restart(resta
         rig.run(10)
     if "robot" in restarted:
         rig.restart()
-    assert rig.aboard == {0: "A", 1: UNKNOWN} and Evidence.MISTAKEN in rig.state.loads[0].evidence
+    assert rig.aboard == {0: "A", 1: UNKNOWN} and ParcelEvidence.MISTAKEN in rig.state.loads[0].evidence
     assert not rig.begin_drop("A")
 
 

@@ -18,7 +18,7 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NodeId
 from skerry.model.permits import UnloadPermits
 from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
@@ -44,7 +44,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     unused: UnloadPermits = ()
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
     is_unmatched: bool = False  # whoever acknowledged it had no such task
-    evidence: Evidence = Evidence.SEEN  # an earlier release stored only the drops that counted
+    evidence: ParcelEvidence = ParcelEvidence.SEEN  # an earlier release stored only the drops that counted
     is_denied: bool = False  # one of those permits is unused only by its vehicle's word
 
     def is_taken_for(self, robot: NodeId) -> bool:
@@ -115,7 +115,7 @@ class ReceiptStore:
         *,
         taken_at: float | None,
         request: int = 0,
-        evidence: Evidence = Evidence.NONE,
+        evidence: ParcelEvidence = ParcelEvidence.NONE,
     ) -> None:
         """A robot's report has no time, and no request."""
         if request:
@@ -204,7 +204,7 @@ class ReceiptStore:
 
     def _forget_report(self, label: Label, now: float) -> None:
         del self.uncommitted[label]
-        entry = replace(self[label], taken_from=None, reported_by_robot=False, evidence=Evidence.SEEN)
+        entry = replace(self[label], taken_from=None, reported_by_robot=False, evidence=ParcelEvidence.SEEN)
         if entry == ReceiptEntry(label):
             del self._entries[label]
             self._undecided_until.pop(label, None)

@@ -17,7 +17,7 @@ from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
 from skerry.floors import guard
 from skerry.ledger.placement import EVERYWHERE
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.permits import UnloadPermits
 from skerry.model.ports import (
@@ -109,10 +109,13 @@ class Unloading:
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
             has_a_new_name = arrived.other_name not in ("", visit.other_name)
-            has_a_new_doubt = has_a_new_name or Evidence.MISTAKEN in arrived.evidence & ~visit.evidence
+            has_a_new_doubt = has_a_new_name or ParcelEvidence.MISTAKEN in arrived.evidence & ~visit.evidence
             if has_a_new_doubt and visit.backoff.tries:
                 self._ask_anew(visit, now)  # the ledger has to hear of that
-            visit.evidence, visit.other_name = arrived.evidence & Evidence.OF_A_VEHICLE, arrived.other_name
+            visit.evidence, visit.other_name = (
+                arrived.evidence & ParcelEvidence.OF_A_VEHICLE,
+                arrived.other_name,
+            )
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.loading = arrived.loading
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
@@ -225,7 +228,7 @@ class Unloading:
     def _waits_for_the_sensor(self, visit: Visit) -> bool:
         """Nothing else can show its delivery. It asks for no permit meanwhile."""
         can_wait = not (visit.battery_low or visit.backoff.tries)
-        return can_wait and Evidence.UNVOUCHED in visit.evidence and not self._chute.can_tell()
+        return can_wait and ParcelEvidence.UNVOUCHED in visit.evidence and not self._chute.can_tell()
 
     def _ask(self, robot: NodeId, visit: Visit, now: float) -> float:
         """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""
@@ -315,7 +318,7 @@ class Unloading:
         self._free_at = now + self._context.handling_s
         self._condition.on_unloading(now)
         visit = self.visits.pop(robot)
-        needs_the_sensor = Evidence.UNVOUCHED in visit.evidence
+        needs_the_sensor = ParcelEvidence.UNVOUCHED in visit.evidence
         self.doubts[label] = _Doubt(robot, visit.number, self._free_at + LATELY_S, needs_the_sensor)
         return True
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from math import inf
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import (
     Label,
@@ -33,7 +33,7 @@ class Visit:
     echoed: bool = False  # the robot has answered since the visit began
     permitted: bool = False
     rests_until: float = -inf  # no permit is asked for before this, unless the gate comes clear
-    evidence: Evidence = Evidence.NONE  # the vehicle's
+    evidence: ParcelEvidence = ParcelEvidence.NONE  # the vehicle's
     other_name: str = ""  # the vehicle's name for its load, if that is not the label's barcode
     loading: int = 0  # the number of the one from which the robot comes
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit

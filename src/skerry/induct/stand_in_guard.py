@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.model.equipment import Equipment
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
@@ -49,7 +49,7 @@ class StandInGuard:
         ledger.write_header(LedgerHeader(real=real))
         loaded = [row for row in ledger.rows.values() if row.carrier != NOBODY]
         for row in loaded:
-            if row.open and Evidence.SEEN not in row.evidence:
-                ledger.write(replace(row, evidence=row.evidence | Evidence.UNVOUCHED))
+            if row.open and ParcelEvidence.SEEN not in row.evidence:
+                ledger.write(replace(row, evidence=row.evidence | ParcelEvidence.UNVOUCHED))
         if real is Real.VEHICLES and (loaded or ledger.header.horizon):
             self._handover.stop_stand()

@@ -10,7 +10,7 @@ may be another parcel.
 from enum import Flag
 
 
-class Evidence(Flag):
+class ParcelEvidence(Flag):
     NONE = 0
     SEEN = 1  # by a sensor
     UNVOUCHED = 2  # the vehicle's bare word does not count

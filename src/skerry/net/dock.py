@@ -25,7 +25,7 @@ from msgspec import Meta, Struct
 from msgspec.msgpack import Decoder
 
 from skerry.floors.tours import Stop
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import ServiceState
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, LoadingNumber, NodeContext
@@ -103,7 +103,7 @@ class Arrived(_Message, frozen=True, tag=6):
     avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
-    evidence: Evidence = Evidence.NONE  # as in its `VehicleState`
+    evidence: ParcelEvidence = ParcelEvidence.NONE  # as in its `VehicleState`
     other_name: Annotated[str, Meta(max_length=BARCODE_CHARS)] = ""  # as in its `VehicleState`
     loading: LoadingNumber = 0
 

@@ -15,7 +15,7 @@ from skerry.grants.holder import Holder
 from skerry.grants.messages import Call, ThisPlan
 from skerry.model.errors import BadInput
 from skerry.model.orders import Progress
-from skerry.model.ports import NodeContext, Route, VehicleState
+from skerry.model.ports import NodeContext, VehicleRoute, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.robot.pilot import Pilot
 from skerry.transfer import ChassisVehicle
@@ -37,7 +37,7 @@ class PilotedChassis:
             )
         self.pilot, self._is_planned = pilot, is_planned
         self._context, self._chassis = context, chassis
-        self._wanted: Route | Cell | None = None
+        self._wanted: VehicleRoute | Cell | None = None
         self._progress: Progress | None = None
 
     @property
@@ -54,7 +54,7 @@ class PilotedChassis:
         self._chassis.on_plan(context)
         self.pilot.on_plan()
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         return self._steer(route, route[-1], None, now)
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
@@ -64,7 +64,7 @@ class PilotedChassis:
         return self._steer(aim, aim, None, now)
 
     def _steer(
-        self, wanted: Route | Cell | None, goal: Cell | None, lift: Lift | None, now: float
+        self, wanted: VehicleRoute | Cell | None, goal: Cell | None, lift: Lift | None, now: float
     ) -> Pose | None:
         pilot, order, aim = self.pilot, self.pilot.order, lift or goal
         was_there = self._is_at(goal)

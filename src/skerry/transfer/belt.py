@@ -26,7 +26,7 @@ from math import inf
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.barcodes import digests_of, names_one_of
@@ -71,7 +71,8 @@ class _Entry(Struct, frozen=True, array_like=True):
     is_absent: bool = False  # when a sensor last told
     unused: bytes = b""  # it keeps the later fields in their places
     was_blind: bool = False  # its sensor could not tell as this loading began
-    evidence: Evidence = Evidence.NONE  # of a loading that has ended, which a crash may keep from the ledger
+    # Of a loading that has ended, which a crash may keep from the ledger.
+    evidence: ParcelEvidence = ParcelEvidence.NONE
     loading: int = 0  # the number of its loading in doubt, or else of its next
 
 
@@ -158,7 +159,7 @@ class InterlockedBelt:
             case robot, Clear(self._rivals_nonce):
                 self._note_rivals(self._rivals - {robot})
             case robot, Ended() as ended if names_one_of(ended.other_name, self._mistakable()):
-                self._end.on_signal(robot, replace(ended, evidence=ended.evidence | Evidence.MISTAKEN))
+                self._end.on_signal(robot, replace(ended, evidence=ended.evidence | ParcelEvidence.MISTAKEN))
             case robot, signal:
                 (self._roll_call or self._end).on_signal(robot, signal)
         return True
@@ -410,7 +411,7 @@ class InterlockedBelt:
     def has_a_sensor(self) -> bool:
         return self._profile.has_a_sensor
 
-    def evidence(self, task: str) -> Evidence:
+    def evidence(self, task: str) -> ParcelEvidence:
         return self._stored_evidence.get(task) or self._end.evidence(task)
 
     def is_unseen(self, task: str) -> bool:
@@ -435,7 +436,7 @@ class InterlockedBelt:
             return False
         is_last_try = order.go.goes_by_order or order.go.loading + 1 >= _MISSES_MAX
         is_over = order.is_given_up or (is_last_try and order.state is OrderState.MOVED)
-        return order.may_withdraw and not (is_over or Evidence.SEEN in order.evidence)
+        return order.may_withdraw and not (is_over or ParcelEvidence.SEEN in order.evidence)
 
     def withdraw(self, task: str) -> bool:
         if not self.can_withdraw(task):
@@ -523,14 +524,14 @@ class InterlockedBelt:
         if order and not order.go.goes_by_order and self.goes_by_order():
             order.go = replace(order.go, goes_by_order=True, may_withdraw=True)
         if (result := self._end.result(task)) is Transfer.MOVED:
-            if order and Evidence.SEEN not in order.evidence:
+            if order and ParcelEvidence.SEEN not in order.evidence:
                 if is_unheard := order.go.may_withdraw and order.state is not OrderState.MOVED:
                     self.beware_of(order.robot)  # somebody else may have taken its parcel
                 self._note_blameless({order.robot} & self._rivals if is_unheard else set())
             self._end_doubt(task, self._gone[task], self.evidence(task))
         return result
 
-    def _end_doubt(self, task: str, picker: NodeId, evidence: Evidence = Evidence.NONE) -> None:
+    def _end_doubt(self, task: str, picker: NodeId, evidence: ParcelEvidence = ParcelEvidence.NONE) -> None:
         self._gone[task] = picker
         self._on_left(task)
         self._conveyor.close(task)

@@ -3,7 +3,7 @@
 from math import inf
 from typing import NamedTuple
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
@@ -138,7 +138,7 @@ class InterlockedChute:
             self._opening = self._opening._replace(held=None)
         self._end.ask_afresh(robot)
 
-    def evidence(self, task: str) -> Evidence:
+    def evidence(self, task: str) -> ParcelEvidence:
         return self._end.evidence(task)
 
     def lacks(self, task: str) -> bool:
@@ -179,7 +179,7 @@ class InterlockedChute:
         end = self._end
         has_lost_track = task == self._sensed and end.sight(task) is Sight.BLIND
         is_due = end.now >= self._rested_at + _REST_EVERY_S
-        if has_lost_track and is_due and Evidence.SEEN not in end.evidence(task):
+        if has_lost_track and is_due and ParcelEvidence.SEEN not in end.evidence(task):
             self._context.recorder.count("chute_rested")
             self._rested_at = end.now
 

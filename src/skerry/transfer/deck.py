@@ -11,7 +11,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import UNKNOWN_PARCEL, Disk, DiskError, Label, Recorder
 from skerry.transfer.hardware import Lift
 
@@ -31,7 +31,8 @@ class Position(Struct, frozen=True, omit_defaults=True):
     was_missed: bool = False  # and then not, for so long that a later load may be another
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
     others: bytes = b""  # as in the `Go` of its parcel's pick
-    doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
+    # The last task whose pick has left a doubt, and that doubt.
+    doubt: tuple[str, ParcelEvidence] = ("", ParcelEvidence.NONE)
     loading: int = 0  # the number of its last
 
     @property
@@ -41,7 +42,7 @@ class Position(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_mistaken(self) -> bool:
-        return self.label is not None and Evidence.MISTAKEN in self.doubt_of(self.label.task)
+        return self.label is not None and ParcelEvidence.MISTAKEN in self.doubt_of(self.label.task)
 
     @property
     def is_certain(self) -> bool:
@@ -50,10 +51,10 @@ class Position(Struct, frozen=True, omit_defaults=True):
             return False
         return not self.doubt_of(self.label.task)
 
-    def doubt_of(self, task: str) -> Evidence:
-        return self.doubt[1] if task == self.doubt[0] else Evidence.NONE
+    def doubt_of(self, task: str) -> ParcelEvidence:
+        return self.doubt[1] if task == self.doubt[0] else ParcelEvidence.NONE
 
-    def with_doubt(self, task: str, doubt: Evidence) -> "Position":
+    def with_doubt(self, task: str, doubt: ParcelEvidence) -> "Position":
         return replace(self, doubt=(task, self.doubt_of(task) | doubt))
 
 
@@ -104,12 +105,12 @@ class Deck(Struct, frozen=True):
         """Whether a parcel is on any other position than this, or is being rejected from one."""
         return any(one.label or self.lift_at(n) for n, one in enumerate(self.positions) if n != number)
 
-    def doubt_of(self, task: str) -> Evidence:
+    def doubt_of(self, task: str) -> ParcelEvidence:
         """Only one position has any, since each pick of a task clears those of its earlier picks."""
         for one in self.positions:
             if one.doubt[0] == task:
                 return one.doubt[1]
-        return Evidence.NONE
+        return ParcelEvidence.NONE
 
     def without_doubt_of(self, task: str) -> "Deck":
         kept = (replace(one, doubt=_UNUSED.doubt) if one.doubt_of(task) else one for one in self.positions)

@@ -14,7 +14,7 @@ has to be shown, and a change on one that no lift explains puts them all in doub
 
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import UNKNOWN_PARCEL
 from skerry.transfer.deck import Deck, Position
 from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose, Sensor
@@ -181,7 +181,7 @@ def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
     if lift and lift.position == number:  # its chute may have counted another parcel, and would wait for ever
         return replace(kept, label=label and UNKNOWN_PARCEL) if deck.has_others(number) else kept
     if position.has_a_known_parcel and not sensor.loaded:  # it may be in that chute, so it is not just lost
-        kept = kept.with_doubt(position.label.task, Evidence.MISTAKEN)
+        kept = kept.with_doubt(position.label.task, ParcelEvidence.MISTAKEN)
         return replace(kept, label=position.label, has_vanished=True)
     return kept
 

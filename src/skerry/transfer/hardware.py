@@ -15,7 +15,7 @@ from msgspec import Struct
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.orders import Order, Progress
-from skerry.model.ports import Docking, Label, NodeContext, Route
+from skerry.model.ports import Docking, Label, NodeContext, VehicleRoute
 from skerry.model.vehicle_faults import VehicleFault
 
 SLIDE_S = 10.0
@@ -238,7 +238,7 @@ class FaultFinder(Protocol):
 class RouteFollower(Protocol):
     """A chassis that can be told which way to take."""
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         """Called in place of `pursue` while the aim is to reach the route's end by that route."""
 
 

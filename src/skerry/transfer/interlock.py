@@ -36,7 +36,7 @@ from hashlib import blake2b
 
 from msgspec import DecodeError, Struct, msgpack
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext
 from skerry.model.real_hardware import Real
@@ -121,7 +121,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     moved: bool
     ticket: bytes = b""  # for renewing a hold that is unused
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
-    evidence: Evidence = Evidence.NONE  # that a lift which it has made has moved anything
+    evidence: ParcelEvidence = ParcelEvidence.NONE  # that a lift which it has made has moved anything
     is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
     other_name: str = ""  # its own name for what it has picked, if that is not the label's barcode
 

@@ -4,7 +4,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import NodeContext
 from skerry.transfer.barcodes import BarcodeCheck
 from skerry.transfer.deck import DeckFile
@@ -62,8 +62,8 @@ class LoadWatch:
                 self._context.recorder.event(
                     "wrong_parcel", task=label.task, load_id=sensor.load_id, remedy=remedy
                 )
-                self.note_a_doubt(number, label.task, Evidence.MISTAKEN)
+                self.note_a_doubt(number, label.task, ParcelEvidence.MISTAKEN)
 
-    def note_a_doubt(self, number: int, task: str, doubt: Evidence) -> None:
+    def note_a_doubt(self, number: int, task: str, doubt: ParcelEvidence) -> None:
         deck = self._file.deck
         self._file.note(deck.with_position(number, deck.at(number).with_doubt(task, doubt)))

@@ -8,7 +8,7 @@ solid one stops where its navigator has already let it go, and a lift that has b
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.model.ports import NodeContext, Route
+from skerry.model.ports import NodeContext, VehicleRoute
 from skerry.transfer.hardware import Aim, Chassis, Lift, Pose, RouteFollower
 
 
@@ -22,7 +22,7 @@ class PausedChassis:
         self.is_held = False
         """The vehicle counts as halted, and only because of a pause."""
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         if self._follower is None:
             return self.pursue(route[-1], now)
         if not self._orders.has_a_pause:
@@ -68,7 +68,7 @@ class PausedChassis:
         cells = self._orders.paused_cells
         return self._orders.fleet_is_paused or pose is None or pose.cell in cells or pose.stop_cell in cells
 
-    def _short_of_a_pause(self, route: Route) -> Route:
+    def _short_of_a_pause(self, route: VehicleRoute) -> VehicleRoute:
         """The route as far as the first paused cell that lies ahead of the vehicle."""
         assert self._pose is not None
         here: Cell = self._pose.cell if self._pose.stop_cell is None else self._pose.stop_cell

@@ -12,7 +12,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.model.real_hardware import Real
@@ -78,7 +78,7 @@ class _Order:
     may_withdraw: bool = False
     is_withdrawn: bool = False
     is_given_up: bool = False  # by its vehicle
-    evidence: Evidence = Evidence.NONE  # the vehicle's
+    evidence: ParcelEvidence = ParcelEvidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
     has_missed: bool = False  # as in the latest `Begun`
@@ -110,7 +110,7 @@ class StationEnd:
         self._busy_until: list[float] = []  # of the berths that are in use
         self.orders: dict[str, _Order] = {}
         self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
-        self._last_moved: dict[str, Evidence] = {}
+        self._last_moved: dict[str, ParcelEvidence] = {}
         self.now = 0.0
 
     def hold(self, task: str, robot: NodeId, *, name: bytes = b"") -> Held | None:
@@ -235,15 +235,15 @@ class StationEnd:
         word = Word.DOUBTED if task in self.orders and self.orders[task].is_refuted else Word.FINISHED
         return judge(word, self._sight_for_the_table(task)) is not Verdict.MOVED
 
-    def evidence(self, task: str) -> Evidence:
+    def evidence(self, task: str) -> ParcelEvidence:
         """Of an order, or of the one that has just ended."""
         if (order := self.orders.get(task)) is None:
-            return self._last_moved.get(task, Evidence.NONE)
+            return self._last_moved.get(task, ParcelEvidence.NONE)
         if order.go.has_a_rival:
-            return order.evidence | Evidence.UNVOUCHED
+            return order.evidence | ParcelEvidence.UNVOUCHED
         sight, was_waiting = self.sight(task), not (order.was_blind or order.is_refuted)
         is_seen = sight is Sight.PASSED or (sight is Sight.GONE and was_waiting)
-        return Evidence.SEEN | (order.evidence & Evidence.MISTAKEN) if is_seen else order.evidence
+        return ParcelEvidence.SEEN | (order.evidence & ParcelEvidence.MISTAKEN) if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
         """Whether a parcel is being moved, or has been, and may be on its way to the sensor."""
@@ -268,7 +268,7 @@ class StationEnd:
 
     def _judge_the_stand_in(self, task: str, order: _Order, result: Transfer) -> None:
         """A belt loads stand-ins only until its sensor first fails to show a pick of theirs."""
-        is_unseen = result is Transfer.MOVED and Evidence.SEEN not in self.evidence(task)
+        is_unseen = result is Transfer.MOVED and ParcelEvidence.SEEN not in self.evidence(task)
         if is_unseen or order.is_refuted or result is Transfer.REFUTED:
             self._context.hardware.learn(Real.VEHICLES)
 
@@ -383,7 +383,7 @@ class StationEnd:
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
-                order.evidence = answer.evidence & Evidence.OF_A_VEHICLE
+                order.evidence = answer.evidence & ParcelEvidence.OF_A_VEHICLE
             case Ended(is_given_up=True) if order.go.goes_by_order:
                 order.is_given_up = True
             case Ended():

@@ -11,7 +11,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import (
     LIFT_PATIENCE_S,
@@ -20,7 +20,7 @@ from skerry.model.ports import (
     Link,
     Load,
     NodeContext,
-    Route,
+    VehicleRoute,
     VehicleState,
 )
 from skerry.model.vehicle_faults import VehicleFault
@@ -76,7 +76,7 @@ class ChassisVehicle:
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._unshown_s = 0.0  # and has then waited for a sensor that may lag
         self._goal: Cell | None = None
-        self._route: Route = ()  # to the goal, if the robot has chosen one
+        self._route: VehicleRoute = ()  # to the goal, if the robot has chosen one
         self._reported: tuple[object, ...] = ()
         self._reported_at = 0.0
         self._reported_charge = 1.0
@@ -115,7 +115,7 @@ class ChassisVehicle:
     def drive(self, goal: Cell) -> None:
         self._head_for(goal if self._floor.reachable[goal] else None)  # a new plan may just have closed it
 
-    def follow(self, route: Route) -> None:
+    def follow(self, route: VehicleRoute) -> None:
         self.drive(route[-1])
         self._route = route
 
@@ -342,7 +342,7 @@ class ChassisVehicle:
             self._distrust(pose)  # the parcel may lie on one of those
         elif pose.done and recheck.has_left and (sensor.loaded or deck_checks.may_have_made(lift, pose)):
             if pose.finished_picks is None and not sensor.loaded:  # a person may have it
-                self._watch.note_a_doubt(lift.position, lift.task, Evidence.UNVOUCHED)
+                self._watch.note_a_doubt(lift.position, lift.task, ParcelEvidence.UNVOUCHED)
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(sensor.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")

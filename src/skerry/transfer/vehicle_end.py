@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from skerry.floors import guard
 from skerry.floors.floor import Cell
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
@@ -108,7 +108,7 @@ class VehicleEnd:
         self._dock = dock
         self._defer_stop = defer_stop
         self._speed_m_s = speed_m_s
-        self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
+        self._bare_word = ParcelEvidence.NONE if is_trusted else ParcelEvidence.UNVOUCHED
         self._now = 0.0
         self._stands: tuple[Cell | None, float] = None, inf  # where, and since when
         self._is_read_here = False  # the load sensor's reading is no older than that
@@ -196,13 +196,13 @@ class VehicleEnd:
             return False
         return not self._is_read_here and (bool(self.pose.sensor(number).loaded) or not is_watched)
 
-    def evidence(self, task: str, loaded: bool | None) -> Evidence:
+    def evidence(self, task: str, loaded: bool | None) -> ParcelEvidence:
         """A vehicle whose sensor has lost a parcel is not trusted."""
         deck, pose = self._file.deck, self.pose
         if loaded and not self._context.hardware.is_stand_in:
-            return deck.doubt_of(task) | Evidence.SEEN
+            return deck.doubt_of(task) | ParcelEvidence.SEEN
         has_lost_one = pose and any(is_missing(deck, pose, number) for number in range(len(deck.positions)))
-        return deck.doubt_of(task) | (Evidence.UNVOUCHED if has_lost_one else self._bare_word)
+        return deck.doubt_of(task) | (ParcelEvidence.UNVOUCHED if has_lost_one else self._bare_word)
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:

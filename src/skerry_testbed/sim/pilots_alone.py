@@ -19,7 +19,7 @@ from skerry.grants.beacons import KEPT_S, RIDE_WITHIN_S
 from skerry.grants.messages import Answer, Done, Report, ThisPlan
 from skerry.grants.owner import Duties, Owner
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Route
+from skerry.model.ports import VehicleRoute
 from skerry.robot.pilot import Pilot
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scanner_fleet import ScannerFleet
@@ -143,7 +143,7 @@ class PilotedFleet:
                 self._step(robot)
         return now
 
-    def follow(self, number: NodeId, onward: Route, now: float) -> None:
+    def follow(self, number: NodeId, onward: VehicleRoute, now: float) -> None:
         """The route leaves out the stop cell."""
         robot = self.robots[number]
         robot.pilot.follow((robot.pilot.stop_cell, *onward))

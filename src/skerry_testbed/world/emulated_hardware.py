@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.orders import Order
-from skerry.model.ports import Label, NodeContext, Route
+from skerry.model.ports import Label, NodeContext, VehicleRoute
 from skerry.model.real_hardware import Real
 from skerry.transfer.hardware import Aim, Monitor, Pose, Profile
 from skerry_testbed.world import hardware
@@ -31,7 +31,7 @@ class EmulatedChassis:
         self.latest: Report | None = None
         self._tell = tell
         self._aims_told = 0
-        self._aim: Aim | Route = None  # the last that it told
+        self._aim: Aim | VehicleRoute = None  # the last that it told
 
     def on_report(self, report: Report) -> None:
         self.latest = report
@@ -41,10 +41,10 @@ class EmulatedChassis:
     def on_plan(self, context: NodeContext) -> None:
         """The world routes over its own floor."""
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         return self.pursue(route, now)
 
-    def pursue(self, aim: Aim | Route, now: float) -> Pose | None:
+    def pursue(self, aim: Aim | VehicleRoute, now: float) -> Pose | None:
         if (report := self.latest) is None:
             return None
         pose, is_current = report.pose, report.aims_heard == self._aims_told

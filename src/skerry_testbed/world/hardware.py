@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from skerry.model.node_names import NodeId
 from skerry.model.orders import Order
-from skerry.model.ports import Label, Route, VehicleState
+from skerry.model.ports import Label, VehicleRoute, VehicleState
 from skerry.model.task_id import barcode_of
 from skerry.transfer.hardware import Aim, Lift, Pose, Sensed
 from skerry_testbed.world.fleet_setup import FleetSetup
@@ -67,7 +67,7 @@ class _Call(Struct, frozen=True, array_like=True, tag=True):
 class Pursue(_Call, frozen=True):
     """The only call that has no answer."""
 
-    aim: Aim | Route
+    aim: Aim | VehicleRoute
     order: Order | None = None  # for a vehicle with a scanner, whose aim is then None
 
 
@@ -117,7 +117,7 @@ class Answer(Struct, frozen=True, array_like=True):
 
 class Report(Struct, frozen=True, array_like=True):
     aims_heard: int  # since the run began
-    aim: Aim | Route  # the one that the pose speaks of
+    aim: Aim | VehicleRoute  # the one that the pose speaks of
     pose: Pose
 
 
@@ -133,7 +133,7 @@ class Hardware:
         physics.picks.withdraws = lambda induct: self.sensors[induct].tracks
         physics.picks.senses_load = lambda robot: self.sensors[robot].load
         self._aims: dict[
-            NodeId, tuple[Aim | Route, int]
+            NodeId, tuple[Aim | VehicleRoute, int]
         ] = {}  # each with how often its robot had stopped by then
         self._aims_heard: Counter[NodeId] = Counter()
 
@@ -158,7 +158,7 @@ class Hardware:
                 physics.divert(station, call.task, now)
         return Answer()
 
-    def pursue(self, robot: NodeId, aim: Aim | Route, now: float, order: Order | None = None) -> None:
+    def pursue(self, robot: NodeId, aim: Aim | VehicleRoute, now: float, order: Order | None = None) -> None:
         physics = self._physics
         self._aims_heard[robot] += 1
         if order:
@@ -203,7 +203,7 @@ class Hardware:
         )
         return Report(self._aims_heard[robot], aim, pose)
 
-    def _work(self, robot: NodeId, aim: Aim | Route, state: VehicleState, now: float) -> bool:
+    def _work(self, robot: NodeId, aim: Aim | VehicleRoute, state: VehicleState, now: float) -> bool:
         """Takes the next step towards the aim. True if that is reached."""
         physics = self._physics
         if physics.lifts.is_under_way(robot):

@@ -31,7 +31,7 @@ from skerry.floors.floor import Cell
 from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.orders import Order, Progress
-from skerry.model.ports import Docking, Label, Route, VehicleState
+from skerry.model.ports import Docking, Label, VehicleRoute, VehicleState
 from skerry.transfer.hardware import Lift
 from skerry_testbed.history import events
 from skerry_testbed.world import physical_events as facts
@@ -125,7 +125,7 @@ class Physics:
             self._goals[robot] = goal
             self._plan(robot, now)
 
-    def follow(self, robot: NodeId, route: Route, now: float) -> None:
+    def follow(self, robot: NodeId, route: VehicleRoute, now: float) -> None:
         """A vehicle that passes through others has no use for a route but its end."""
         self.drive(robot, route[-1], now)
 

@@ -10,7 +10,7 @@ from itertools import pairwise
 from skerry.floors.floor import Cell
 from skerry.floors.routes import cells_of, moves_near_the_line, moves_with_fewest_turns
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.ports import Route, VehicleState
+from skerry.model.ports import VehicleRoute, VehicleState
 from skerry_testbed.world.bay_physics import BayPhysics
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.holds import Holds
@@ -48,7 +48,7 @@ class SolidPhysics(BayPhysics):
             rng=scenario.rng("ties"),
         )
         super().__init__(fleet_setup, tell, self.holds)
-        self._routes: dict[NodeId, Route] = {}  # the last that each robot gave, until a goal or a stop
+        self._routes: dict[NodeId, VehicleRoute] = {}  # the last that each robot gave, until a goal or a stop
 
     def drive(self, robot: NodeId, goal: Cell, now: float) -> None:
         floor, vehicle = self._floor, self.holds.vehicle(robot, now)
@@ -63,7 +63,7 @@ class SolidPhysics(BayPhysics):
         self._routes.pop(robot, None)
         self.holds.follow(robot, cells_of(floor, vehicle.last, moves)[1:], now)
 
-    def follow(self, robot: NodeId, route: Route, now: float) -> None:
+    def follow(self, robot: NodeId, route: VehicleRoute, now: float) -> None:
         """It joins the route at its last held cell, and stops on that if the route doesn't have it."""
         known = self._routes.get(robot)
         if route is known or route == known or not self._can_drive(robot):

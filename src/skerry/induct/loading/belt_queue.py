@@ -35,7 +35,7 @@ from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
 from skerry.ledger.replica import Replica
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext
@@ -187,7 +187,7 @@ class BeltQueue:
                 del self.parcels[task]
 
     def _divert_if_missed(self, row: Row | None) -> None:
-        if row and row.picked and Evidence.SEEN not in row.evidence:
+        if row and row.picked and ParcelEvidence.SEEN not in row.evidence:
             self._belt.divert_if_missed(row.task)
 
     def review(self, now: float, *, in_halt: bool = False) -> None:

@@ -20,7 +20,7 @@ from math import inf
 from operator import attrgetter
 
 from skerry.ledger.replica import Replica
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row
 from skerry.model.ports import Belt, Recorder
 from skerry.model.requests import StandStop
@@ -144,7 +144,7 @@ def _has_left(row: Row) -> bool:
     """Whether a delivery, a sensor or a trusted vehicle has shown that the task's own parcel was picked."""
     if row.end.kind in (OutcomeKind.DELIVERED, OutcomeKind.SUPERSEDED):  # the latter has no parcel of its own
         return True
-    is_shown = Evidence.SEEN in row.evidence or row.picked_up_at > 0
+    is_shown = ParcelEvidence.SEEN in row.evidence or row.picked_up_at > 0
     return row.picked and is_shown and not row.needs_a_sensor
 
 

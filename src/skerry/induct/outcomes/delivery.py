@@ -22,7 +22,7 @@ from skerry.induct.outcomes.directions import Director
 from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.permits import INCARNATIONS_MAX
@@ -164,14 +164,14 @@ class Delivery:
         """
         if row and row.deliverable:
             if request.other_name and (yield from self._was_saved_later(request.other_name, row)):
-                request = replace(request, evidence=request.evidence | Evidence.MISTAKEN)
+                request = replace(request, evidence=request.evidence | ParcelEvidence.MISTAKEN)
             yield from self._wait_for_other_incarnations(incarnation, row)
             row = yield from self._hear_the_belt(row)
         if row is None or not self._may_carry(row, request):
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
-        if row.deliverable and Evidence.MISTAKEN in request.evidence:
+        if row.deliverable and ParcelEvidence.MISTAKEN in request.evidence:
             yield from self._send_on(incarnation, request, row, None)
             return
         if request.unused and row.deliverable:
@@ -316,8 +316,8 @@ class Delivery:
         if row is None or not self._credible(row, receipt):
             self._recorder.count("receipt_unmatched")
         elif not _is_borne_out(row, receipt):  # the sequencer ends it
-            self._ledger.write(_with_evidence(row, receipt.evidence | Evidence.DROPPED))
-            yield from self._until_committed(row, lambda row: Evidence.DROPPED in row.evidence)
+            self._ledger.write(_with_evidence(row, receipt.evidence | ParcelEvidence.DROPPED))
+            yield from self._until_committed(row, lambda row: ParcelEvidence.DROPPED in row.evidence)
         else:
             if row.end.kind is not OutcomeKind.DELIVERED:
                 # Several replicas may get the receipt, so none of them writes its own time.
@@ -390,15 +390,15 @@ class Delivery:
             self._recorder.count("unconfirmed_corrected" if late else "receipt_contradicts_outcome")
 
 
-def _with_evidence(row: Row, evidence: Evidence) -> Row:
+def _with_evidence(row: Row, evidence: ParcelEvidence) -> Row:
     """Adds what a chute has told. If clients may have been shown a pickup on its vehicle's bare word, as by
     an earlier release, that word is not put in doubt again."""
-    if Evidence.SEEN in evidence:
-        evidence |= Evidence.BROUGHT
-    if row.picked_up_at and Evidence.SEEN not in row.evidence:
-        evidence &= ~Evidence.UNVOUCHED
-    if Evidence.MISTAKEN in evidence and row.shows_a_pickup:
-        evidence |= Evidence.SHOWN
+    if ParcelEvidence.SEEN in evidence:
+        evidence |= ParcelEvidence.BROUGHT
+    if row.picked_up_at and ParcelEvidence.SEEN not in row.evidence:
+        evidence &= ~ParcelEvidence.UNVOUCHED
+    if ParcelEvidence.MISTAKEN in evidence and row.shows_a_pickup:
+        evidence |= ParcelEvidence.SHOWN
     return replace(row, evidence=row.evidence | evidence)
 
 

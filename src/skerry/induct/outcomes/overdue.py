@@ -52,7 +52,7 @@ from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
@@ -154,7 +154,7 @@ class OverdueTracker:
         if self._can_decide:
             self._end_inherited(0.0 if self._context.orders.has_a_pause else tick_s, now)
             for row in self.open_rows():
-                if Evidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
+                if ParcelEvidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
@@ -251,7 +251,7 @@ class OverdueTracker:
                 return
         remembered = (one for one in row.permits if one[0] == incarnation and one[1] > voided.forgotten)
         unused = (*voided.unused, *remembered)
-        if voided.in_doubt or Evidence.DENIED in row.evidence:
+        if voided.in_doubt or ParcelEvidence.DENIED in row.evidence:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unloading")
         elif row.may_have_used_a_permit(unused):
             if (timer := self._timers.get(row.task)) and not row.rejected:

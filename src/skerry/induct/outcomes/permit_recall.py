@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.ledger.replica import Replica
-from skerry.model.evidence import Evidence
+from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.permits import INCARNATIONS_MAX, UnloadPermits
@@ -80,7 +80,9 @@ class PermitRecall:
     def _apply(self, row: Row, chute: NodeId, release: _Release) -> Row:
         if (later := row.with_released(chute, release.unused)) != row:
             self._recorder.count("permit_released")
-            later = replace(later, evidence=row.evidence | Evidence.DENIED) if release.is_denied else later
+            later = (
+                replace(later, evidence=row.evidence | ParcelEvidence.DENIED) if release.is_denied else later
+            )
             self._ledger.write(later)
         return later
 

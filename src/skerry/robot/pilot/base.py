@@ -10,7 +10,7 @@ from operator import sub
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
 from skerry.model.orders import ON_A_POINT_M, REAR_M, SLIGHT_BEND_RAD, Order, Point, Progress
-from skerry.model.ports import Route
+from skerry.model.ports import VehicleRoute
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
@@ -23,7 +23,7 @@ _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 class Base:
     def __init__(self, limits: Limits, holder: Holder, turn_s: float) -> None:
         self.limits, self.holder, self.turn_s = limits, holder, turn_s
-        self.route: Route = ()
+        self.route: VehicleRoute = ()
         self.way: list[Cell] = []
         self.order = Order(holder.order_id)
         self.steps = 0

@@ -11,7 +11,7 @@ from skerry.floors.floor import Cell
 from skerry.grants.beacons import Beacons
 from skerry.grants.holder import Holder
 from skerry.model.orders import Order, Progress
-from skerry.model.ports import NodeContext, Route
+from skerry.model.ports import NodeContext, VehicleRoute
 from skerry.robot.pilot.alarm import Alarm
 from skerry.robot.pilot.base import Base
 from skerry.robot.pilot.clearance import clearance_of
@@ -109,7 +109,7 @@ class Pilot:
         self._base.limits, self._base.turn_s = self._limits(), self._context.equipment.turn_s
         self._passages.on_plan()
 
-    def follow(self, route: Route) -> None:
+    def follow(self, route: VehicleRoute) -> None:
         """The vehicle joins the route at `stop_cell`, and stops there if that is not on it."""
         base, cell, is_held_up = self._base, self.stop_cell, self._standstills.is_held_up
         before, onward = base.way, route[route.index(cell) :] if cell in route else (cell,)

@@ -19,7 +19,7 @@ from skerry.floors.floor import Cell
 from skerry.floors.ground import ANY_HEADING
 from skerry.floors.layout import BARRED, STEP_COST, Role
 from skerry.floors.layout.timetables import Entry
-from skerry.model.ports import Route, Vehicle, VehicleState
+from skerry.model.ports import Vehicle, VehicleRoute, VehicleState
 from skerry.robot.traffic.obstacles import Obstacles
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.trail import Trail
@@ -56,7 +56,7 @@ class Driver:
         self.now = now
         self.here: Cell = state.cell
         """The last cell that the vehicle holds."""
-        self.route: Route = ()
+        self.route: VehicleRoute = ()
         self.blocker: Cell | None = None
         """The next cell of the route, while the vehicle stands and another has that cell."""
         self.moved_at = self.blocked_at = -inf
@@ -91,7 +91,7 @@ class Driver:
         self.entries: list[Entry] = []
         """Where the route goes into passages that have lights."""
         self._halt: int | None = None  # the place in the route beyond which the vehicle may not drive yet
-        self._sent: tuple[Route, int | None] = (), None
+        self._sent: tuple[VehicleRoute, int | None] = (), None
         self._plan_at = inf
         self._stopped_at: dict[Cell, float] = {}  # by the cell of the robot that was in its way
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
@@ -406,7 +406,7 @@ class Driver:
             cells = router.route(first[-1], heading, self._goal, tolls, self._salt)
         return cells and first[:-1] + cells
 
-    def _follow(self, route: Route) -> None:
+    def _follow(self, route: VehicleRoute) -> None:
         if route != self.route[self._at :]:
             if route[1:2] != (self.ahead(1),):
                 self.blocker, self._last_blocker, self._set_off_at = None, None, self.now

@@ -23,7 +23,7 @@ from skerry.floors.layout import layout_of
 from skerry.floors.waypoints import node_at
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.orders import Order
-from skerry.model.ports import Disk, NodeContext, Route
+from skerry.model.ports import Disk, NodeContext, VehicleRoute
 from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.scanner import Scanner
 from skerry.model.vehicle_faults import VehicleFault
@@ -132,7 +132,7 @@ class MqttChassis:
         self._put_off_a_stop(is_lifting=is_lift and not (pose and pose.done))
         return pose
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         self._pass_on(now)
         self._put_off_a_stop(is_lifting=False)
         return self._pilot.follow(route, now)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.floors.floor import Cell, Floor
 from skerry.model.orders import Order, Progress
-from skerry.model.ports import Disk, Docking, Route
+from skerry.model.ports import Disk, Docking, VehicleRoute
 from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050
@@ -148,7 +148,7 @@ class Pilot:
         if self._supervisor.relay:
             self._supervisor.relay.on_lost()
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         return self.pursue(route[-1], now, route)
 
     def release(self, order: Order, aim: Aim, now: float) -> Pose | None:
@@ -156,7 +156,9 @@ class Pilot:
         self._supervisor.relay.take(order)
         return self.pursue(aim, now, is_released=True)
 
-    def pursue(self, aim: Aim, now: float, route: Route = (), *, is_released: bool = False) -> Pose | None:
+    def pursue(
+        self, aim: Aim, now: float, route: VehicleRoute = (), *, is_released: bool = False
+    ) -> Pose | None:
         state = None if self._polling.is_silent(now) else self._state
         self._ask(aim, now)
         if state and not self._lifts.latest:
@@ -276,7 +278,7 @@ class Pilot:
             self._lifts.recall(state, now, echoes=self._polling.echoes)
 
     def _steer(
-        self, aim: Aim, route: Route, cell: Cell, state: State, now: float, *, is_released: bool
+        self, aim: Aim, route: VehicleRoute, cell: Cell, state: State, now: float, *, is_released: bool
     ) -> tuple[Pose | None, Finding | None]:
         # A vehicle that is starting may not know its load yet, and that must not pass for a delivery.
         delivers = isinstance(aim, Lift) and aim.delivers

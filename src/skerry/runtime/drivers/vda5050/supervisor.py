@@ -18,7 +18,7 @@ from math import inf
 
 from skerry.floors.floor import Cell
 from skerry.floors.waypoints import action_at
-from skerry.model.ports import Route
+from skerry.model.ports import VehicleRoute
 from skerry.runtime.drivers.vda5050.attempts import Attempts
 from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
@@ -57,7 +57,7 @@ class Supervisor:
         self._cancels = Attempts(1.0)
         self._aim: Aim = None
         self._least_steps = inf  # that it has been from this aim
-        self._route: Route = ()  # that the order follows, if the robot has chosen one
+        self._route: VehicleRoute = ()  # that the order follows, if the robot has chosen one
         self._stood_at_m, self._stood_in, self._stands_since = complex(inf), "", -inf
         self._was_at_a_door = False
         self._arrival: tuple[Cell, complex] | None = None  # the end of the last drive that it has finished
@@ -100,7 +100,7 @@ class Supervisor:
         is_past_it = onward is not None and not chart.floor.may_move(onward, cell)  # on a one-way track
         return is_past_it or (state.charging and cell in chart.floor.chargers)
 
-    def steer(self, aim: Aim, route: Route, cell: Cell, state: State, now: float) -> bool:
+    def steer(self, aim: Aim, route: VehicleRoute, cell: Cell, state: State, now: float) -> bool:
         """True if the aim is reached and the vehicle stands still."""
         turns = self._has_to_face_a_charger(aim, cell, state)
         aim, self.needs_the_pilot = cell if turns else aim, False
@@ -173,7 +173,7 @@ class Supervisor:
         stands = now >= self._stands_since + _IN_FLIGHT_S
         return stands and self._cancels.have_failed(_PLAIN_ATTEMPTS - 1, now)
 
-    def _keep_going(self, aim: Aim, route: Route, state: State, now: float) -> None:
+    def _keep_going(self, aim: Aim, route: VehicleRoute, state: State, now: float) -> None:
         order = self.order if self.order and self.order.id == state.order_id else None
         if isinstance(aim, Lift) and self._lifts.stage_of(aim) is Stage.UNDER_WAY:
             is_wanted = not state.has_given_up_its_lift or now < self._writer.ordered_at + _IN_FLIGHT_S
@@ -192,7 +192,7 @@ class Supervisor:
             if not order.is_up_to_date and self._updates.take(now):
                 self._writer.send_order(order.message, now)
 
-    def _serves(self, order: Order, aim: Aim, route: Route, now: float) -> bool:
+    def _serves(self, order: Order, aim: Aim, route: VehicleRoute, now: float) -> bool:
         """Whether it leads to the aim, or can be made to by a change beyond its base."""
         goal, base = aim.cell if isinstance(aim, Lift) else aim, order.base
         if order.is_void or goal is None or isinstance(order.aim, Lift):
@@ -236,7 +236,7 @@ class Supervisor:
         if is_due:
             self._send(self._drive([cell], state, self._plugging(plugging, cell)), now)
 
-    def _set_off(self, aim: Lift | Cell, route: Route, cell: Cell, state: State, now: float) -> None:
+    def _set_off(self, aim: Lift | Cell, route: VehicleRoute, cell: Cell, state: State, now: float) -> None:
         if isinstance(aim, Lift) and cell == aim.cell and self._is_ready_for(aim, state):
             if self._lifts.may_order(aim) and self._orders.take(now):
                 self._order_lift(aim, state, now)
@@ -294,7 +294,7 @@ class Supervisor:
         self._send(order, now)
         self._polling.announce(lift.id, state, now)  # in version 2, the order has wiped the first
 
-    def _way(self, cell: Cell, goal: Cell, route: Route, now: float) -> list[Cell]:
+    def _way(self, cell: Cell, goal: Cell, route: VehicleRoute, now: float) -> list[Cell]:
         return self._chart.joining(cell, route, now) if route else self._chart.way(cell, goal, now)
 
     def _drive(self, cells: list[Cell], state: State, actions: list[Body]) -> Order:
