@@ -37,3 +37,15 @@ def test_a_carrier_does_not_wait_at_a_paused_place_for_a_parking_cell_in_it(kind
         assert site.run(90, lambda: driver.route[-1] in fleet_setup.layout.parking, step_s=0.2)
     order(site, "pause", "workshop", True)
     assert all_arrive(site, "a", within_s=300)
+
+
+def test_a_solid_robot_beside_a_paused_place_does_not_turn_round_by_way_of_it():
+    """Bug 3481. Its shortest way by the lanes cuts the place's corner."""
+    rows = ["." * 24, "...E" + "." * 20, *["." * 24] * 5, "........S" + "." * 15, "." * 24, "." * 24]
+    toml = "radio.range_m = 60\nfleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]"
+    site = SimSite(fleet_setup_of(rows, toml, [(14, 0)]), ConfigOverrides(places={"east": (15, 0, 23, 9)}))
+    site.simulation.inject(FaultSpec(kind="freeze", for_s=10), [])
+    site.run(2)
+    order(site, "pause", "east", True)
+    site.save("a")
+    assert all_arrive(site, "a", within_s=300)
