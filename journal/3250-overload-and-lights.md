@@ -71,3 +71,17 @@ So no new frame was built. A slow vehicle needs 3 to 4 s for each cell of a queu
 
 ## Small floors
 They are as before. On 84 fresh grids and 45 fresh LIF layouts with navigators alone, 2 and 6 had a stand of 60 s, where 2 and 8 had one. The trips were within 1%.
+
+## Whole simulations
+None of these broke a promise, gave a parcel up or had a long stand. The earlier figures are those of [1702](1702-the-scenarios-after-the-fixes.md), [2720](2720-did-the-changes-add-up.md) and [2840](2840-filling-robots.md).
+
+| run | seed | deliveries an hour | earlier |
+| --- | --- | --- | --- |
+| sorter with two positions, not drained | 325001 | 25,886 | |
+| sorter with one, not drained | 325001 | 17,280 | 16,954 to 17,871 on other seeds |
+| sorter with two positions and `central`, drained | 901, on which the rules were tuned | 24,257 | parcels were given up |
+| narrows | 170001 to 170003 | 3,660; 3,775; 3,740 | 3,630; 3,720; 3,680 |
+| solid-overload, cut to 160 s | 272001 | 11,385 | 11,160 |
+| solid-peak with every robot's radio mute, drained for 120 s | 325002 | 9,360 | |
+
+The auction's run of seed 901 with two positions was stopped after 420 s. In minutes four to seven it delivered 441, 395, 379 and 367 parcels. No run of the auction with two positions has been drained. With navigators alone, 2 of 500 robots still had a stand of about a minute in one of two such runs.
