@@ -14,8 +14,8 @@ We traced the bursts that held the slowest 3% of waits, on seed 1, without a rad
 
 | | one position | two positions |
 | --- | --- | --- |
-| bursts | 16 | 12 |
-| those with a crashed or paused robot in the line | 7, with the five worst | 7, with the four worst |
+| bursts | 17 | 12 |
+| those with a crashed or paused robot in the bay | 8, with the five worst | 8, with the six worst |
 | robots in the bay meanwhile | mostly 0 to 4, with 2 to 7 more due within 10 s | mostly 5 to 9 |
 
 So with two positions, stopped robots set the tail. With one, robots were also near the bay and not in it.
@@ -50,7 +50,7 @@ Each row adds to the one above, without a radio, on seed 1, for the parcels from
 | the last row with the old settings | 2.8 | 13.9 | 21.3 | 128 | 2.2 |
 
 So the settings did not matter, and these three were kept: the learnt spread, 5 s for turning round, and no advice for solid robots. In the model, each took the mean wait down by itself: the spread from 8.7 to 6.2 s, and 8 s for turning from there to 4.3 s. With no advice and 4 s for turning it was 4.3 s too, so advice costs work and gains nothing.
-The patience of 15 s kept a herd of robots in a jam for too long in `tests/traffic/test_crowds.py`. The rule that was kept gives 12 s, until three robots have been in the way. With navigators alone it ends a fifth of the needless leavings, where 15 s ended over half.
+The patience of 15 s kept a herd of robots in a jam for too long in `tests/traffic/test_crowds.py`. The rule that was kept gives 12 s, until three robots have been in the way. With navigators alone it ends a fifth of the needless leavings, where 15 s on a first try ended two fifths.
 
 ## What failed
 - **Feeding the berths only through the line** lost again, as in [2900](2900-backing-out-and-feeding-a-bay.md), even with 140 robots in the bays: a mean of 3.3 against 2.8 s.
