@@ -13,6 +13,7 @@ next tick. Any other node does so at once if no parent answers, or if its parent
 from math import inf
 
 from skerry.auction.gossip.message_format import MOST_IN_A_CALL, NO_DEPTH
+from skerry.auction.gossip.trial import AGAIN, trace
 from skerry.auction.gossip.waves import Waves
 from skerry.model.node_names import NOBODY, NodeId
 
@@ -39,8 +40,10 @@ class Inward:
 
     def carry(self, record: bytes, logical_now_s: float) -> None:
         if self._waves.tick_s < inf:
+            trace("root", self._me, record, logical_now_s)
             self._gather([record], self._waves.tick_s)
         elif record not in self.waiting:
+            trace("carry", self._me, record, logical_now_s, self._waves.depth(logical_now_s), self._waves.number >> 16 & 255)
             self._tries = self._tries if self.waiting else 0
             self.waiting.append(record)
             self.call_s = self._retry_s = logical_now_s
@@ -50,7 +53,10 @@ class Inward:
             if record not in self._passed:
                 self.carry(record, logical_now_s)
             elif self._passed[record] == caller:
+                trace("back", self._me, record, logical_now_s, caller)
                 self._gather([record], logical_now_s)
+            elif record not in self.waiting:
+                trace("swallow", self._me, record, logical_now_s, caller)
             if record not in self.waiting and len(self._to_acknowledge) < MOST_IN_A_CALL:
                 self._to_acknowledge.append(record)
                 self.call_s = logical_now_s
@@ -61,6 +67,7 @@ class Inward:
         for record in records:
             if record in self.waiting:
                 self.waiting.remove(record)
+                trace("ack", self._me, record, logical_now_s, caller, self._parent, self._tries)
                 self._remember(record, caller)
                 self._tries = 0
         if not self.waiting:
@@ -71,6 +78,8 @@ class Inward:
         """Whom to call now, and with which records. More than fit in a call are worth their own flood."""
         is_stuck = self._tries >= _TRIES or self._waves.depth(logical_now_s) in (0, NO_DEPTH)
         if self.waiting and (is_stuck or len(self.waiting) > MOST_IN_A_CALL):
+            for record in self.waiting:
+                trace("stuck" if self._tries >= _TRIES else "nodepth" if is_stuck else "many", self._me, record, logical_now_s)
             self._gather(self.waiting, logical_now_s)
             self._to_acknowledge = (self._to_acknowledge + self.waiting)[:MOST_IN_A_CALL]
             self.waiting, self._retry_s = [], inf

@@ -16,5 +16,6 @@ cdef class Naps:
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)
     cpdef bint in_rush(self, double logical_now_s)
+    cpdef bint in_surge(self, double logical_now_s)
     cpdef double take(self, double logical_now_s, bint quiet, bint weak)
     cdef double _recent_news_at(self, double logical_now_s)

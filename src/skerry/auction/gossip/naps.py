@@ -67,6 +67,9 @@ class Naps:
         least = self._rush_records
         return self._recent_news >= least and self._recent_news_at(logical_now_s) >= least
 
+    def in_surge(self, logical_now_s: float) -> bool:
+        return self._recent_news >= _SURGE_RECORDS and self._recent_news_at(logical_now_s) >= _SURGE_RECORDS
+
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""
         if self._news_s != logical_now_s or self._recent_news < _NAP_RECORDS:

@@ -15,6 +15,7 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.listing import has_parcel
 from skerry.auction.consensus.records import KEY_BYTES
 from skerry.auction.gossip.inward import Inward
+from skerry.auction.gossip.trial import TIE_S, trace
 from skerry.model.node_names import NOBODY, NodeId
 
 _WAVE_DUE_S = 0.7
@@ -57,14 +58,18 @@ class OwnRecords:
         for key in self._to_tell:
             record = store.held(key)
             if has_parcel(record) and robot_of(record) == NOBODY:
+                trace("open", self._me, record, logical_now_s)
                 floods.append(record)
             elif record != store.shown_for(key):
+                trace("tie" if has_parcel(record) and induct_of(record) == self._me else "other", self._me, record, logical_now_s)
                 self._inward.carry(record, logical_now_s)
         self._to_tell, self.due_s = {}, inf
         for key, (record, due_s) in list(self._awaited.items()):
             if due_s > logical_now_s:
-                self.due_s = due_s
-                break
+                self.due_s = min(self.due_s, due_s)
+                continue
+            if store.held(key) == record and store.shown_for(key) != record:
+                trace("due", self._me, record, logical_now_s)
             floods.append(record)
             del self._awaited[key]
         return floods
@@ -84,5 +89,6 @@ class OwnRecords:
 
     def _await(self, record: bytes, logical_now_s: float) -> None:
         self._awaited.pop(record[:KEY_BYTES], None)
-        self._awaited[record[:KEY_BYTES]] = record, logical_now_s + _WAVE_DUE_S
-        self.due_s = min(self.due_s, logical_now_s + _WAVE_DUE_S)
+        due_s = logical_now_s + (TIE_S if induct_of(record) == self._me and has_parcel(record) else _WAVE_DUE_S)
+        self._awaited[record[:KEY_BYTES]] = record, due_s
+        self.due_s = min(self.due_s, due_s)
