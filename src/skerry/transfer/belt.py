@@ -392,6 +392,9 @@ class InterlockedBelt:
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._end.awaits_answer(robot)
 
+    def asks_again_at(self, robot: NodeId) -> float:
+        return self._end.asks_again_at(robot)
+
     def sight(self, task: str) -> Sight:
         sight = self._end.sight(task)
         self._note_sight(task, was_blind=sight is Sight.BLIND)

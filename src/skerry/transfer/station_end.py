@@ -41,6 +41,9 @@ from skerry.transfer.withdrawal import QUIET_S
 
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
 _REPEAT_S = 0.025
+_LATE_REPEAT_SHARE = 0.25
+"""A late answer is asked for again after this share of the wait so far. Its robot may be short of processor
+time, which each repeat would use up."""
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
 _AFTER_REFUSAL_S = 0.05
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
@@ -50,6 +53,7 @@ _START_S = 8.0  # by then a loading that has been agreed has usually started, or
 @dataclass(slots=True)
 class _Asking:
     ask: Ask
+    began_at: float
     expires_at: float
     awaited_until: float
     state: AskState = AskState.ASKED
@@ -130,7 +134,7 @@ class StationEnd:
             me, real = self._context.me, self._context.hardware.real
             ask = Ask(self.nonce(), me, robot, task, loading, hold=name, has_a_sensor=senses, real=real)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
-            asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
+            asking = self._asking[robot] = _Asking(ask, self.now, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)
         if asking.state is AskState.HELD:
             del self._asking[robot]
@@ -138,13 +142,21 @@ class StationEnd:
             return None if is_stopping else asking.held
         if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
             self.send(replace(asking.ask, ticket=asking.ticket), robot)
-            asking.ticket, asking.due = b"", self.now + _REPEAT_S
+            waited_s = self.now - asking.began_at
+            gap_s = _REPEAT_S if waited_s < ANSWER_S else _LATE_REPEAT_SHARE * waited_s
+            asking.ticket, asking.due = b"", self.now + gap_s
         return None
 
     def awaits_answer(self, robot: NodeId) -> bool:
         if (asking := self._asking.get(robot)) is None or asking.state is AskState.REFUSED:
             return False
         return self.now < asking.awaited_until
+
+    def asks_again_at(self, robot: NodeId) -> float:
+        asking = self._asking.get(robot)
+        if asking is None or asking.state is AskState.REFUSED or self.now < asking.began_at + ANSWER_S:
+            return -inf
+        return min(asking.due, asking.expires_at)
 
     def ask_afresh(self, robot: NodeId) -> None:
         self._asking.pop(robot, None)

@@ -366,7 +366,7 @@ class HandoverControl:
         if not self._belt.hand_over(task, robot, row.token(robot), row.loading):
             if not self._belt.awaits_answer(robot):
                 self._recorder.count("belt_refused")
-            return now + _RETRY_S
+            return max(now + _RETRY_S, self._belt.asks_again_at(robot))
         self._berths.on_ordered(award, now)
         trip = self._filling.on_ordered(award)
         loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, trip, now)
