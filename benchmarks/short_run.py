@@ -126,7 +126,8 @@ def verdict(out: Path) -> list[str]:
         str.maketrans("", "", "':,")
     )
     broken = [
-        f"promise {one['promise']} broken {one['broken']} times from {first['t']:.0f} s ({first['clause']})"
+        f"promise {one['promise']} broken {one['broken']} times from {first['t']:.0f} s "
+        f"({', '.join(sorted({found['clause'] for found in one['violations']}))})"
         for one in report["promises"]
         for first in one["violations"][:1]
     ]
