@@ -8,7 +8,7 @@ case $1 in
 1) $S scenarios/trial.toml 312011 25 95 3 | show;;
 2) TRIAL_SURGE=1 $S scenarios/trial.toml 312011 25 95 3 | show;;
 3) TRIAL_SURGE=1 TRIAL_TIE_S=0.45 $S scenarios/trial.toml 312011 25 95 3 | show;;
-4) (until [ -e $TRIAL_TRACE ]; do sleep 0.5; done; sleep 8; for i in $(seq 14 31); do setsid taskset -c $i timeout 35 chrt -o 0 nice -n -20 sh -c 'while :; do :; done' & done; wait) &
+4) (until [ -e $TRIAL_TRACE ]; do sleep 0.5; done; sleep 8; for i in $(seq 14 31); do setsid taskset -c $i timeout 35 sh -c 'while :; do :; done' & done; wait) &
    $S scenarios/three-seasons.toml 312012 20 126 3 | show; wait;;
 *) exit;;
 esac
