@@ -3,6 +3,8 @@
 from collections import Counter
 from math import inf
 
+import pytest
+
 from skerry.auction.gossip.strain import Strain
 from tests.auction.rig import INDUCT, TICK_S, Rig
 
@@ -58,3 +60,18 @@ def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_tha
             robot.running = True
             rig.run(TICK_S)
     assert 1 <= answers["gossip_summary_answered"] <= 10
+
+
+def test_strained_robots_take_turns_to_bid_for_as_long_as_a_better_bid_may_be_on_its_way() -> None:
+    rig = Rig()
+    rig.station()
+    rig.robot(0, 90)
+    rig.run(3)
+    robot = rig.members[0].participant
+
+    def backoff_s(round_trip_s: float, cost_s: float) -> float:
+        robot._gossip._naps.round_trip_s = round_trip_s
+        return robot._planner._bundle._selection.backoff_s(cost_s)
+
+    assert backoff_s(0.12, 50) == pytest.approx(0.24)
+    assert backoff_s(1.0, 50) > 8 and backoff_s(1.0, 0) == 0

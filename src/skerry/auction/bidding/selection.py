@@ -18,6 +18,7 @@ from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
+from skerry.auction.gossip.naps import MOST_ROUND_TRIP_S
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
 from skerry.model.capabilities import covers
@@ -82,7 +83,11 @@ class Selection:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
+        """On a fleet that is short of processors, a better bid takes seconds to arrive, and each needless
+        bid makes that worse. Only such a fleet has round trips above `MOST_ROUND_TRIP_S`."""
+        round_trip_s = self._publisher.round_trip_s
+        backoff_s = min(self._config.backoff * round_trip_s * cost_s, self._longest_backoff_s)
+        return backoff_s * max(1.0, round_trip_s / MOST_ROUND_TRIP_S)
 
     def fits(self, parcel: Claim) -> bool:
         return covers(self._context.capabilities.of(self._me), parcel.requires)

@@ -29,7 +29,7 @@ _TOLERANCE_S = 0.004
 """A frame is *late* by as much as its delay exceeds this, plus the radio's delay outside a rush."""
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
-_MOST_ROUND_TRIP_S = 0.12
+MOST_ROUND_TRIP_S = _MOST_ROUND_TRIP_S = 0.12  # without strain
 _STRAINS_A_ROUND_TRIP = 5.0
 
 
