@@ -24,4 +24,5 @@ six-halls.toml also stopped saving on a quiet host, so a busy host is not the ca
 ## What is still open
 - On a host that took 12 of the 32 cores away, six-halls.toml still stopped saving, with threads of every kind waiting for a turn at the disk.
 - After 30 s on under half of its cores, three-seasons.toml went on saving, but had not caught up 50 s later.
+- Robots that answer over a second late are seldom loaded, so parcels are passed over, against promise 8. [Journal 3120](../3120-promise-8-in-an-overload.md) traces that, and has two cures that failed.
 - `tests/process/test_few_processors.py` has the marked test. A hall saves every task on two cores, though it loads none, and still refuses some on one.
