@@ -9,7 +9,7 @@ These figures are from `skerry sim`, after [the changes on tracks](3300-waits-fo
 | sorter, 33002 | 180 to 300 | 16,050 | 27,510 | 58% | 60% | one, of 61 s, in the first minute |
 | narrows, 33002 | 180 to 600 | 3,583 | 4,123 | 87% | 92% | none |
 
-The ghosts' figure for solid-overload is for seconds 180 to 300, on the usual radio. That window flatters vehicles with scanners, whose first wave of deliveries comes later: on the usual radio they made 86% in it. So about 70% is the better guess for the poor radio.
+The ghosts' figure for solid-overload is for seconds 180 to 300, on the usual radio. That window flatters vehicles with scanners, whose first wave of deliveries comes later: on the usual radio they made 85% in it. So about 70% is the better guess for the poor radio.
 
 ## Where solid-overload loses
 A vehicle with a scanner averaged 1.02 m/s against a ghost's 1.24, and drove 204 m for a delivery against 186. Most of the extra metres were empty, and tasks changed their claimant 4.2 times against 2.4.
@@ -32,6 +32,6 @@ A vehicle with a scanner averaged 1.02 m/s against a ghost's 1.24, and drove 204
 | 48 grids | 42 | 6 | 0 |
 | 49 layouts of tracks | 34 | 7 | 8 |
 
-None had a contact. The seeds that were still running at the end are left out, and those are more often ones that fail.
+None had a contact. An earlier batch from 37340000 was stopped after nine seeds, of which five passed. The seeds that were still running at the end are left out, and those are more often ones that fail.
 At least two of the six stands on grids had a robot that [crawled](bugs/2501-an-unconfirmed-robot-crawls.md). In seed 37350004, two vehicles on tracks met head on between two cells, and backed up and came on again until the run ended. One's navigator never saw a blocker. That seed failed in the same way before the changes.
 Random walks had no contact in 818 runs of 120 s with the final pilot, 370 with one that lacked only the rule for a passage's mouth, and 728 before the changes. Two thirds were on tracks.
