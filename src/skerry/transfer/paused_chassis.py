@@ -8,7 +8,7 @@ solid one stops where its navigator has already let it go, and a lift that has b
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.model.ports import NodeContext, Route
+from skerry.model.ports import NodeContext, VehicleRoute
 from skerry.transfer.hardware import Aim, Chassis, Lift, Pose, RouteFollower
 
 
@@ -18,18 +18,20 @@ class PausedChassis:
         self._orders = context.orders
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
         self._pose: Pose | None = None
+        self._goal: Cell | None = None  # the last that the vehicle was given
         self.is_held = False
         """The vehicle counts as halted, and only because of a pause."""
 
-    def follow(self, route: Route, now: float) -> Pose | None:
+    def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         if self._follower is None:
             return self.pursue(route[-1], now)
         if not self._orders.has_a_pause:
-            self._pose, self.is_held = self._follower.follow(route, now), False
+            self._pose, self._goal, self.is_held = self._follower.follow(route, now), route[-1], False
             return self._pose
         if self._must_stand(self._pose):
             return self.pursue(route[-1], now)
         allowed = self._short_of_a_pause(route)
+        self._goal = allowed[-1]
         self._pose = pose = self._follower.follow(allowed, now)
         if pose is None or allowed == route:
             self.is_held = False
@@ -38,6 +40,7 @@ class PausedChassis:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         if not self._orders.has_a_pause or isinstance(aim, Lift):
+            self._goal = aim.cell if isinstance(aim, Lift) else aim
             self._pose, self.is_held = self._chassis.pursue(aim, now), False
             return self._pose
         stood, pose = self._must_stand(self._pose), self._approach(aim, now)
@@ -46,11 +49,13 @@ class PausedChassis:
         return self._approach(aim, now)
 
     def _approach(self, goal: Cell | None, now: float) -> Pose | None:
-        """A vehicle that has to stand keeps the berth or the charger on whose cell it is."""
+        """A vehicle that has to stand keeps the berth or the charger that it has reached. It gets no new
+        goal, since even its own cell's middle may be a drive away."""
         stands = self._must_stand(last := self._pose)
-        is_there = last is not None and goal == last.cell and last.stop_cell in (None, goal)
+        is_there = last is not None and goal == last.cell == self._goal and last.stop_cell in (None, goal)
         is_put_off = stands and goal is not None and not is_there
-        self._pose = pose = self._chassis.pursue(None if is_put_off else goal, now)
+        self._goal = None if is_put_off else goal
+        self._pose = pose = self._chassis.pursue(self._goal, now)
         if pose and is_put_off:
             pose = replace(pose, done=False, to_go_m=None, to_go_s=None)
         return pose and self._shown(pose, is_held=stands)
@@ -63,7 +68,7 @@ class PausedChassis:
         cells = self._orders.paused_cells
         return self._orders.fleet_is_paused or pose is None or pose.cell in cells or pose.stop_cell in cells
 
-    def _short_of_a_pause(self, route: Route) -> Route:
+    def _short_of_a_pause(self, route: VehicleRoute) -> VehicleRoute:
         """The route as far as the first paused cell that lies ahead of the vehicle."""
         assert self._pose is not None
         here: Cell = self._pose.cell if self._pose.stop_cell is None else self._pose.stop_cell
