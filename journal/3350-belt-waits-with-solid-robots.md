@@ -57,6 +57,20 @@ The patience of 15 s kept a herd of robots in a jam for too long in `tests/traff
 - **Half the price for a chute's load** gave 3.8 against 3.5 s.
 - **Choosing chutes by where robots are needed** gained nothing in the model.
 
+## In the simulator
+**The typical wait fell, but the p99 hardly did, and the target of about 23 s is missed.** These are fresh seeds of season.toml, from 220 to 420 s, with a drain of 45 s. No promise was broken, and the charge fell by 0.1 points in each run.
+The new rules are those of b0784069, with the traffic of 6eea3aff.
+
+| one position | p50 | mean | p95 | p99 | a robot's bytes a second |
+| --- | --- | --- | --- | --- | --- |
+| before (a32d9c24), seed 335031 | 5.1 s | 7.0 s | 21.5 s | 27.2 s | 2,295 |
+| now, seed 335031 | 0.2 | 4.2 | 19.5 | 26.2 | 1,667 |
+| now, seed 335032 | 0.9 | 4.0 | 16.4 | 27.5 | 1,637 |
+
+Robots now drive 62 m empty for a parcel, and 10.7% of them stand in bays. **During the slowest 2% of waits no line was ever empty.** Of those 35 parcels, 23 waited at a bay that ran at full speed, and 12 behind a fault.
+With a backlog a bay loaded every 3.8 s. The same arrivals give a p99 of 18 s at an ideal queue of 3.5 s, and 30 s at 4 s. So more robots at the belts can't shorten this tail any further, and only a faster bay can.
+A bay with three or more in its line took 4.0 s, against 3.6 s with a shorter line. We did not find out why, and would look there next.
+
 ## What is left
 In the model, true times along the lanes in place of the floor's shortest ways cut the mean wait by another sixth. That needs a table for each belt in every robot.
 Three empty trips in ten aim at a charger for a while, and only one in ten reaches one.

@@ -44,3 +44,16 @@ We kept five small changes that pointed the same way in most tables. None is cle
 - **More hysteresis** gained nothing at peak, and with the other changes took the thin fleet's p99 from 20.6 to 22.6 s.
 - **An integral term in a region's weight** gained nothing.
 - **A gradient search** over the same settings followed the noise, and diverged in four steps.
+
+## In the simulator
+**The simulator does not confirm the gain, and the target of 1.25 times `central`'s is missed.** These are fresh seeds of real-peak.toml at b0784069, from 200 to 500 s, with a drain of 25 s. No promise was broken.
+
+| seed | 335001 | 335002 | 335003 | 335004 | pooled |
+| --- | --- | --- | --- | --- | --- |
+| belt wait p99, s | 13.6 | 8.4 | 9.8 | 11.2 | 11.6 |
+| `central`'s | 10.7 | 5.5 | 7.1 | 7.2 | 8.2 |
+| the ratio | 1.27 | 1.53 | 1.38 | 1.57 | **1.41** |
+
+Earlier seeds had given 1.38 to 1.44. We did not run the old rules on these seeds, and four seeds can't show the tenth that the model expects. Robots drove 5% farther empty than `central`'s, where one run of the old rules had 7%.
+The fleet's charge ended 0.2 to 0.6 points above `central`'s. On cutoffs.toml, seed 335011, neither the old rules nor the new missed a cutoff, and they delivered 4,086 and 4,110 parcels an hour.
+So the five settings rest on the model alone, and should be the first to go if a longer comparison shows nothing.

@@ -29,3 +29,15 @@ A chute had counted a parcel when its label was written, and the tour's chute co
 - **Never putting a parcel off** lost 29 s.
 
 A chute that learnt how many parcels it holds could warn before it fills. That was not tried, since it would learn only from its first filling.
+
+## In the simulator
+These are fresh seeds of season.toml with two positions, from 220 to 420 s, with the same code as in [3350](3350-belt-waits-with-solid-robots.md#in-the-simulator). No promise was broken, no parcel was given up, and no robot ran flat.
+
+| robots | seed | belt wait p99, s | submission to delivery p99, s | claims kept |
+| --- | --- | --- | --- | --- |
+| 1,100 | 335021 | 8.3 | 269 | 55% |
+| 1,100 | 335022 | 7.3 | 299, with three parcels still aboard after a drain of 290 s | 60% |
+| 1,100 | pooled | **8.2** | **281** | |
+| 875 | 335041 | **10.5** | not drained | 71% |
+
+Belt wait meets its targets of 13 s, and of 15 s with 875 robots. **The delivery's target of 270 s is missed,** and two seeds can't tell 281 s from the 291 s of before. Filling fewer robots is the next thing to try.
