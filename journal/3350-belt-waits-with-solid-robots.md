@@ -14,8 +14,8 @@ We traced the bursts that held the slowest 3% of waits, on seed 1, without a rad
 
 | | one position | two positions |
 | --- | --- | --- |
-| bursts | 16 | 12 |
-| those with a crashed or paused robot in the line | 7, with the five worst | 7, with the four worst |
+| bursts | 17 | 12 |
+| those with a crashed or paused robot in the bay | 8, with the five worst | 8, with the six worst |
 | robots in the bay meanwhile | mostly 0 to 4, with 2 to 7 more due within 10 s | mostly 5 to 9 |
 
 So with two positions, stopped robots set the tail. With one, robots were also near the bay and not in it.
@@ -50,12 +50,26 @@ Each row adds to the one above, without a radio, on seed 1, for the parcels from
 | the last row with the old settings | 2.8 | 13.9 | 21.3 | 128 | 2.2 |
 
 So the settings did not matter, and these three were kept: the learnt spread, 5 s for turning round, and no advice for solid robots. In the model, each took the mean wait down by itself: the spread from 8.7 to 6.2 s, and 8 s for turning from there to 4.3 s. With no advice and 4 s for turning it was 4.3 s too, so advice costs work and gains nothing.
-The patience of 15 s kept a herd of robots in a jam for too long in `tests/traffic/test_crowds.py`. The rule that was kept gives 12 s, until three robots have been in the way. With navigators alone it ends a fifth of the needless leavings, where 15 s ended over half.
+The patience of 15 s kept a herd of robots in a jam for too long in `tests/traffic/test_crowds.py`. The rule that was kept gives 12 s, until three robots have been in the way. With navigators alone it ends a fifth of the needless leavings, where 15 s on a first try ended two fifths.
 
 ## What failed
 - **Feeding the berths only through the line** lost again, as in [2900](2900-backing-out-and-feeding-a-bay.md), even with 140 robots in the bays: a mean of 3.3 against 2.8 s.
 - **Half the price for a chute's load** gave 3.8 against 3.5 s.
 - **Choosing chutes by where robots are needed** gained nothing in the model.
+
+## In the simulator
+**The typical wait fell, but the p99 hardly did, and the target of about 23 s is missed.** These are fresh seeds of season.toml, from 220 to 420 s, with a drain of 45 s. No promise was broken, and the charge fell by 0.1 points in each run.
+The new rules are those of b0784069, with the traffic of 6eea3aff.
+
+| one position | p50 | mean | p95 | p99 | a robot's bytes a second |
+| --- | --- | --- | --- | --- | --- |
+| before (a32d9c24), seed 335031 | 5.1 s | 7.0 s | 21.5 s | 27.2 s | 2,295 |
+| now, seed 335031 | 0.2 | 4.2 | 19.5 | 26.2 | 1,667 |
+| now, seed 335032 | 0.9 | 4.0 | 16.4 | 27.5 | 1,637 |
+
+Robots now drive 62 m empty for a parcel, and 10.7% of them stand in bays. **During the slowest 2% of waits no line was ever empty.** Of those 35 parcels, 23 waited at a bay that ran at full speed, and 12 behind a fault.
+With a backlog a bay loaded every 3.8 s. The same arrivals give a p99 of 18 s at an ideal queue of 3.5 s, and 30 s at 4 s. So more robots at the belts can't shorten this tail any further, and only a faster bay can.
+A bay with three or more in its line took 4.0 s, against 3.6 s with a shorter line. We did not find out why, and would look there next.
 
 ## What is left
 In the model, true times along the lanes in place of the floor's shortest ways cut the mean wait by another sixth. That needs a table for each belt in every robot.
