@@ -13,7 +13,7 @@ Each is one real run on 32 cores, with seed 312011, from second 25 to 95. The sp
 | the same, and a tie waits only 0.45 s | 0.71; 1.02; 1.24 | 21.2 | 401 of 2,295 | 0.14; 0.91 | 89% | 0.92 |
 
 A rush is 8 records in a seventh of a second, and a surge is 40. A large site is often in a rush, which brought repeats and naps back. We kept the second row.
-The worst allocation around the merge was 2.37 s in the first row, and 1.18 s in the second. Single runs are weak evidence, but an earlier simulation pointed the same way. The runs were too short for a belt wait p99.
+The worst allocation around the merge was 2.37 s in the first row, and 1.18 s in the second. Single runs are weak evidence, but an earlier simulation pointed the same way. The runs were too short for a belt wait p99. [Whole runs](3122-the-figures-of-0.5.0.md#three-seasons) with it then had 1.04, 1.36 and 1.02 s, so they do not confirm the gain.
 
 **The shorter wait failed.** Fewer than 1 tie in 200 is lost on its way, and the others are only far from the root. So the wait floods one tie in six, and those floods slow the calls.
 Our belief was only half right. In the slowest allocations of the first row, 98% of the nodes had the name after 0.8 to 1.3 s, and the rest of the time was the last node's.
