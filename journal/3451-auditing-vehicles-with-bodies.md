@@ -34,7 +34,7 @@ It played 23 of the 191 stories: all 15 about bundles, pauses and scanners, six 
 | C18, B10 | Submissions with no stamp got 428 after an evacuation, which the manual allows. |
 | B5, B6, C25 | Each came within 10 s after a node had been starved. Agreement took up to 6.6 s in the cases that were read. **That is no pass.** The seven stories of bundles kept all three when they ran again. The five stories of seed 34515 that missed B5 or B6 did not run again. |
 
-Playing twelve sites and a fleet at once on those cores was a mistake. Some nodes took a minute to start, which is why two sites could not be set up.
+Playing thirteen sites and a fleet at once on those cores was a mistake. Some nodes took a minute to start, which is why two sites could not be set up.
 
 Real runs of audit/scanners.toml have 24 vehicles with two positions. The checker and `audit.run` both found nothing in them.
 
