@@ -35,6 +35,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2580](2580-waves.md) Waves from a root, so that wake-ups don't grow with the site.
 - [2581](2581-what-a-robot-still-costs.md) What a robot still costs, and why a step is no cheaper.
 - [2920](2920-three-seasons-whole.md) Three seasons whole: the disk's turns, the root's share of the air, and strain.
+- [3121](3121-a-rush-between-waves.md) A rush between waves, and strain in a burst.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -47,6 +48,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [214](214-standing-by.md) Capable robots stand by.
 - [241](241-stations-advise.md) Stations advise robots of chains and swaps.
 - [2620](2620-fewer-records-and-adverts.md) Fewer records for a parcel, why the reach of adverts stays, and what did not shorten the belt wait.
+- [3350](3350-belt-waits-with-solid-robots.md) Where solid robots' belt waits came from.
+- [3351](3351-rates-and-settings.md) Learning the spread of rates, and rebalancing's settings.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
@@ -93,6 +96,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
 - [2821](2821-a-robots-tour.md) A robot's tour, and the supply of robots that take several parcels.
 - [2840](2840-filling-robots.md) Filling robots that carry several parcels, and waiting for their tours.
+- [3352](3352-slow-deliveries-with-tours.md) The slowest deliveries with two load positions.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -124,6 +128,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
 - [2880](2880-where-vehicles-wait-on-tracks.md) Where vehicles with scanners wait on tracks.
 - [2881](2881-where-scanners-lose-time.md) Where vehicles with scanners lose time on a grid.
+- [3250](3250-overload-and-lights.md) An overloaded floor, and robots that ran red lights.
+- [3300](3300-waits-for-good-on-tracks.md) Why vehicles with scanners waited for good on tracks.
+- [3301](3301-scanners-against-ghosts.md) Vehicles with scanners against ghosts, and what the fuzzer still finds.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -183,6 +190,10 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [331](331-season-and-stations-in-real-time.md) Peak season and the stations in real time.
 - [229](229-why-stations-stop-saving.md) Why stations stop saving when processors are short.
 - [2340](2340-where-the-time-goes.md) Where the time goes in peak season, with each phase beside its limit.
+- [3120](3120-promise-8-in-an-overload.md) Promise 8 in an overload, and catching up afterwards.
+- [3122](3122-the-figures-of-0.5.0.md) The figures of 0.5.0 as real processes.
+- [3160](3160-sixteen-halls-again.md) Sixteen halls, since gossip has had waves.
+- [3161](3161-a-floor-machine.md) Solid robots on several machines.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
@@ -237,6 +248,10 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
 - [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
+- [3451](3451-auditing-vehicles-with-bodies.md) Auditing vehicles with bodies, and the last audit of 0.5.0.
+- [3480](3480-trying-to-break-the-last-changes.md) Trying to break the last changes before 0.5.0.
+- [3520](3520-a-second-reading-of-changed-tests.md) A second reading of the tests that changed since a32d9c24.
+- [3521](3521-tracing-the-last-campaigns.md) Tracing the seeds that the last campaigns failed.
 
 **Releases and small sites**
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
@@ -276,3 +291,19 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2940](2940-fleet-control.md) Fleet control: an order is a service state, and a pause is a halt.
 - [2941](2941-status-on-4320-nodes.md) `skerry status` and the console on 4,320 nodes.
 - [3000](3000-breaking-bundles-and-pauses.md) Trying to break bundles, pauses, the upgrade and `skerry size`.
+- [3100](3100-a-manual-by-the-readers-job.md) A manual by the reader's job.
+- [3400](3400-a-short-make-test-and-a-shorter-ci.md) A short `make test`, and a shorter CI.
+
+**The rules in full, which the manual only sums up**
+- [3101](3101-the-ledger-in-full.md) The ledger in full.
+- [3102](3102-every-bound.md) Every bound.
+- [3103](3103-the-checkers-excuses.md) The checker's excuses.
+- [3104](3104-the-plan-in-full.md) The plan in full.
+- [3105](3105-the-auction-in-full.md) The auction in full.
+- [3106](3106-transfers-and-vehicles-in-full.md) Transfers and vehicles in full.
+- [3107](3107-the-rules-of-the-road-in-full.md) The rules of the road in full.
+- [3108](3108-attacks-in-full.md) Attacks in full.
+- [3109](3109-the-test-bed-in-full.md) The test bed in full.
+- [3110](3110-earlier-figures.md) Earlier figures.
+- [3111](3111-the-apis-corners.md) The API's corners.
+- [3112](3112-all-that-no-node-can-know.md) All that no node can know.
