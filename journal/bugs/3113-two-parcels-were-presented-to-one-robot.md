@@ -9,10 +9,16 @@ A belt that tells vehicles apart stays clear while it presents a parcel. The sta
 The Modbus driver presents one parcel at a time, so it was not affected.
 
 ## Fix
-A robot gets no parcel while another loading of its own is in doubt at that belt, unless the belt has seen that parcel pass (`induct/loading/pairing.py`).
+When a loading is given up while its vehicle may still be in that pick, the station also gives up each loading for which that vehicle has yet to come back (`induct/loading/loadings.py`). Those parcels are then no longer presented to it.
+
+## What failed
+The first fix gave a robot no parcel while another loading of its own was in doubt (6809c7a9). That closes the gap altogether, but two stories failed. A robot whose order had been lost stood idle until that parcel was given up, and a vehicle that ignores its picks was not named in time.
 
 ## Test
-`test_no_second_parcel_is_presented_to_a_robot_that_has_forgotten_the_first`, and that seed.
+That seed, in `test_a_fixed_sample_passes_and_reaches_the_rare_paths`. It has no story of its own.
 
 ## Cost
-At a belt with no sensor, a robot that has lost its file in a pick is not loaded there until the doubt has ended. Other robots are.
+The other parcel's task ends `unconfirmed` or `no_robot`, although its robot might have come back for it.
+
+## What is left
+The second task ends about a second after the first, or later if its ledger can't commit. A pick that finishes in between can still get the wrong parcel.

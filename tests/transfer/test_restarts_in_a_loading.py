@@ -168,27 +168,3 @@ def test_a_robot_whose_sensor_shows_the_pick_needs_no_leave_to_end_it(monkeypatc
     site.submit("P")
     site.run(80)
     assert site.places["P"] == ("eject-0" if station == "is down" else "reject")
-
-
-def test_no_second_parcel_is_presented_to_a_robot_that_has_forgotten_the_first(monkeypatch):
-    """Bug 3113. This belt tells vehicles apart, so it stays clear while it presents a parcel."""
-    presented, most = set(), []
-
-    def present(belt, task, robot, token):
-        presented.add(task)
-        most.append(len(presented))
-
-    monkeypatch.setattr(TrackingBelt, "is_clear", lambda belt: True)
-    monkeypatch.setattr(TrackingBelt, "open", present)
-    monkeypatch.setattr(TrackingBelt, "close", lambda belt, task: presented.discard(task))
-    site = TrackingSite(monkeypatch, (), robots=1, give_up_s=90.0)
-
-    def strike(site):
-        site.silence(0.1)
-        stop(site, site.robot, site.vehicles[site.robot].memory, "loses its files")
-
-    site.once(HOME, "before Go", strike)
-    site.submit("P")
-    site.submit("Q")
-    site.run(300, until=lambda: len(most) > 1)
-    assert most == [1, 1]

@@ -81,7 +81,7 @@ class HandoverControl:
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
         self._filling = Filling(context, belt, ledger, berths, loadings, chutes, config)
         self._pairing = Pairing(
-            context, auctioneer, belt, self._queue, self._head, berths, self._filling, loadings.in_doubt
+            context, auctioneer, self._queue, self._head, berths, self._filling, loadings.in_doubt
         )
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack

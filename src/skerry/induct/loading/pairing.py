@@ -15,7 +15,7 @@ from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.filling import Filling
 from skerry.induct.loading.loading import Loading
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Belt, NodeContext, Sight
+from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
 
 _AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the whole fleet
@@ -27,7 +27,6 @@ class Pairing:
         self,
         context: NodeContext,
         auctioneer: Auctioneer,
-        belt: Belt,
         queue: BeltQueue,
         head: BeltHead,
         berths: Berths,
@@ -36,7 +35,6 @@ class Pairing:
     ) -> None:
         self._context = context
         self._auctioneer = auctioneer
-        self._belt = belt
         self._queue = queue
         self._head = head
         self._berths = berths
@@ -54,13 +52,9 @@ class Pairing:
         return any(self.allows(task, robot) for task in self._queue.parcels)
 
     def may_load(self, now: float, robot: NodeId) -> bool:
-        """On a slow link its last order may still be on its way, and a later parcel must not overtake it.
-        A robot may also have forgotten a parcel that is still presented to it, and could then pick either."""
+        """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
         its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
-        is_ordered = any(
-            one.lasted_s < _ORDER_ARRIVES_S or self._belt.sight(one.task) is not Sight.PASSED
-            for one in its_loadings
-        )
+        is_ordered = any(one.lasted_s < _ORDER_ARRIVES_S for one in its_loadings)
         return not is_ordered and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
