@@ -51,4 +51,4 @@ Two runs of `benchmarks/stations.py slow` at 737cc6ec.
 | the others' worst acknowledgement in a restart, with syncs of 200 ms | 1.6, 2.9 s | 4 s |
 
 ## Not run
-There was no time for three-seasons.toml with scanners, or for six-halls.toml. [The results](../docs/results.md) have three later runs of season.toml, two of them with scanners. We gave those too few cores, so they can't tell a regression from a shortage.
+There was no time for three-seasons.toml with scanners, or for six-halls.toml. [The results](../docs/results.md) have five later runs of season.toml. We gave the first three too few cores. With enough, season kept every promise, and season with scanners still refused parcels and had long stands.

@@ -122,10 +122,12 @@ class Loadings:
 
     def _guard_against_a_late_pick(self, given_up: Loading) -> None:
         """Its vehicle may yet finish that pick, and would then get any other parcel that is presented to it.
-        So the loadings for which that vehicle has yet to come back are given up too."""
+        A belt with several berths can present several. So there, the loadings for which that vehicle has yet
+        to come back are given up too."""
         if self._belt.may_be_picked_in_vain(given_up.task):
             self._belt.beware_of(given_up.robot)
-        for other in () if given_up.is_put_off else self.in_doubt.values():
+        may_get_another = self._context.equipment.berths > 1 and not given_up.is_put_off
+        for other in self.in_doubt.values() if may_get_another else ():
             if other.robot == given_up.robot and other.is_put_off:
                 other.waited_s = inf
 
