@@ -2,6 +2,6 @@
 
 from skerry.compiled import use_if_built
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 BUILD = use_if_built(__file__)

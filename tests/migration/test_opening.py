@@ -133,4 +133,4 @@ def test_a_plan_above_this_releases_protocol_level_is_refused():
 
 
 def test_the_command_says_its_version():
-    assert CliRunner().invoke(skerry, ["--version"]).output == "skerry 0.5.0\n"
+    assert CliRunner().invoke(skerry, ["--version"]).output == "skerry 0.6.0\n"

@@ -16,7 +16,7 @@ from skerry.model.errors import MustStop
 FORMAT = 5
 """Of disks, plans, and every message on the wire, at the docks and on the radio."""
 
-PROTOCOL_LEVEL = 1
+PROTOCOL_LEVEL = 2
 """The highest that this release knows. Raise it with any new field, kind of message or shared rule."""
 
 
