@@ -1,26 +1,24 @@
 # 3113. Two parcels were presented to one robot
 
+## Who found it
+The fuzzer, with seed 100000040. The reviewer of the design later showed that one gap of 4 s in the dock link is enough.
+
 ## How it showed
-Fuzz seed 100000040 got another history when rebalancing changed. A robot's pick failed for a minute, and the robot restarted meanwhile from a backup. Its station then ordered it to pick a second parcel, and that pick failed too.
-The station gave the second task up as `unconfirmed`. When the vehicle at last lifted, it got the first parcel, and took it to the second one's chute. That broke promises 2 and 8, and the first task read `delivered` in another chute.
+A robot lost the order to pick P, and was then ordered to pick Q. Both parcels were presented to it, and it got P. Q read `delivered` while it lay on the belt, and P was in Q's chute.
 
 ## Cause
-A belt that tells vehicles apart stays clear while it presents a parcel. The station kept a robot from a second loading only for the 4 s in which the first order could be on its way. After that it relied on the robot to refuse, but this one had forgotten.
-The Modbus driver presents one parcel at a time, so it was not affected.
+A belt knows which vehicle picks, but not which order that vehicle is carrying out. The station kept a robot from a second loading only for the 4 s in which the first order could be on its way.
+Both test worlds hid this, since their picks got whichever parcel the order named.
 
 ## Fix
-At a belt with several berths, when a loading is given up while its vehicle may still be in that pick, the station also gives up each loading for which that vehicle has yet to come back (`induct/loading/loadings.py`). Those parcels are then no longer presented to it.
-
-## What failed
-The first fix gave a robot no parcel while another loading of its own was in doubt (6809c7a9). That closes the gap altogether, but two stories failed. A robot whose order had been lost stood idle until that parcel was given up, and a vehicle that ignores its picks was not named in time.
-The second gave those loadings up at any belt (ac372308). That failed the story of bug 237, in which the one berth's first parcel is still delivered.
+A robot has at most one loading in doubt at a belt (`Pairing.may_load`). A robot whose loading is stuck is asked to make way, so that others can be loaded.
+In both test worlds a pick now gets the parcel that was presented first.
 
 ## Test
-That seed, in `test_a_fixed_sample_passes_and_reaches_the_rare_paths`. It has no story of its own.
+`test_a_robot_whose_order_was_lost_is_presented_no_second_parcel` in `tests/runtime/test_transfers.py`. The stories that gave a robot a second parcel at the same belt now give it one at another belt.
 
 ## Cost
-The other parcel's task ends `unconfirmed` or `no_robot`, although its robot might have come back for it.
+That robot gets nothing else at that belt until the doubt ends. A vehicle that ignores its picks is named by its station within 30 s, but says `lifts_untold` itself only at its third parcel.
 
-## What is left
-The second task ends about a second after the first, or later if its ledger can't commit. A pick that finishes in between can still get the wrong parcel.
-So can any such pick at a belt with one berth whose driver stays clear while it presents a parcel.
+## What failed
+The first fix (6809c7a9) was this rule, and was taken back because two stories built the state that it forbids. The second gave up a robot's other loadings along with the first, at belts with several berths. That left the gap open at one berth, and gave up a sound parcel.

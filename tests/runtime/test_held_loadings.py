@@ -690,9 +690,7 @@ def test_no_other_robot_fetches_a_parcel_whose_robot_is_kept_at_a_chute_with_ano
     site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
     site.submit("P")
     site.run(HOLD_S + 0.9)
-    stand = site.hardware[HOME].driver._end
-    stand.orders[next(iter(stand.orders))].due = stand.now + 3  # so that Q is first
-    site.submit("Q")
+    site.fetch_from_another_belt("Q")
     site.crash(EJECT, for_s=70)
     site.run(10)
     assert site.places["Q"] == 0 and site.read("P") == "waiting"

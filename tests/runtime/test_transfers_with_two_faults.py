@@ -13,7 +13,7 @@ from skerry.runtime.drivers.vda5050.ids import unknown_lift
 from skerry.transfer import InterlockedBelt
 from skerry.transfer.deck import Deck
 from skerry.transfer.interlock import HOLD_S, Ended, Go, unseal
-from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
+from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site, Socket
@@ -121,7 +121,7 @@ def test_a_lift_that_was_given_up_is_done_once_the_vehicle_has_been_mended(monke
     assert site.follow("P", for_s=150) == ["delivered"]
 
 
-def test_a_robot_that_fills_a_belt_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
+def test_a_robot_that_never_lifts_keeps_one_place_on_a_belt_and_only_until_it_is_revoked(monkeypatch):
     """Bug 117."""
     site = Site(monkeypatch, late=[1], queue=2, give_up_s=270.0)
     end = site.vehicles[0].driver.end
@@ -130,12 +130,13 @@ def test_a_robot_that_fills_a_belt_with_doubts_blocks_it_only_until_it_is_revoke
     site.submit("P")
     site.submit("Q")
     site.run(15)
-    assert len(site.nodes[HOME]._handover.doubts) == 2 and site.submit("R") is StatusCode.FULL
+    assert len(site.nodes[HOME]._handover.doubts) == 1 and site.submit("R") is StatusCode.FULL
     revoke(site, 0)
-    site.start(1)
     site.run(5)
     assert site.submit("R") is StatusCode.SAVED
-    assert site.follow(*"PQR", for_s=20) == ["unconfirmed", "unconfirmed", "delivered"]
+    site.start(1)
+    assert site.follow(*"PQ", for_s=20) == ["unconfirmed", "delivered"]
+    assert site.follow("R", for_s=20) == ["delivered"]
 
 
 def test_a_robot_that_fills_a_chute_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
@@ -372,23 +373,16 @@ def test_a_parcel_that_is_newer_than_all_that_was_pruned_still_shows_that_its_ro
 
 
 def push_clear_in_a_later_pick(monkeypatch):
-    """The only vehicle agrees to load P, hears no order for it, and dies as it has picked Q."""
-    site, send, held_back = Site(monkeypatch, robots=1), Socket.send, {"P"}
-
-    def hold_back(sock, robot, datagram):
-        signal = unseal(datagram, site.context(robot))[1]
-        if not (isinstance(signal, Go) and signal.task[0] in held_back):
-            send(sock, robot, datagram)
-
-    monkeypatch.setattr(Socket, "send", hold_back)
+    """The only vehicle agrees to load P, hears no order for it, and dies as it has picked Q elsewhere."""
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "before Go", lambda site: site.unheard.add(HOME))
     site.submit("P")
     site.run(2)
+    site.fetch_from_another_belt("Q")
     site.once(HOME, "lifted", lambda site: site.kill(0, for_s=2))
-    site.submit("Q")
     site.run(15, until=lambda: site.when is None)
     assert (site.places["P"], site.places["Q"]) == ("stand", 0)
-    site.vehicles[0]._cell = site.floor.beside(site.floor.cell_of(HOME))
-    held_back.clear()
+    site.vehicles[0]._cell = site.floor.beside(site.floor.cell_of(FIRST))
     return site
 
 

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from skerry.model.vehicle_faults import VehicleFault
+from tests.induct.fakes import HOME
 from tests.vehicles import habits
 from tests.vehicles.habits import HABITS, having
 from tests.vehicles.rigs import AgvSite
@@ -112,7 +113,9 @@ def test_a_forgetful_one_that_ignores_its_picks_leaves_only_three_parcels_in_dou
         return "orderError" * order["orderId"].startswith("pick")
 
     site = site_with(monkeypatch, having(habits.ForgetsEndedOrders, objection_to=objection_to), "PQRST")
-    site.follow(*"PQRST", for_s=150)
+    site.follow(*"PQRST", for_s=30)
+    assert site.get(HOME, "health").fault == "its loading of P is stuck, and waits for robot-0"
+    site.run(2 * site.config.give_up_s)  # it is given the next parcel only once the last has been given up
     picks = {order["orderId"] for order in site.agv.orders if order["orderId"].startswith("pick")}
     assert (len(picks), site.wired.pilot.fault()) == (3, "lifts_untold")
 

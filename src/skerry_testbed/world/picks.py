@@ -3,10 +3,11 @@
 A *stand* is a first-in, first-out shelf with no controller and no scanner. Its station can move nothing
 on it, so every pick gets its head, and only a person takes a parcel off.
 
-A belt with a controller presents a parcel to each robot for which its station has opened the gate. On a
-first-in, first-out belt that is the head. If no gate is open to the robot, a belt that can withdraw parcels
-gives it nothing. Any other belt gives it the parcel that was meant, even one that has left, so that the
-checker sees a pickup that should not have been ordered.
+A belt with a controller presents a parcel to each robot for which its station has opened the gate. It can't
+know which order a vehicle is carrying out, so of several it gives the one that was presented first. On a
+first-in, first-out belt it gives the head. If no gate is open to the robot, a belt that can withdraw
+parcels gives it nothing. At any other belt such a pick counts as one of the parcel that was ordered, even if
+that has left, so that the checker sees a pickup that should not have been ordered.
 """
 
 from collections.abc import Callable, Container
@@ -51,7 +52,7 @@ class Picks:
         if induct in self.stands:
             return head
         gates = self._lifts.open_to(robot, induct)
-        task = meant if meant in gates else next((one for one in gates if one in belt), meant)
+        task = next((one for one in gates if one in belt), meant)
         has_come = task in belt or (induct, task) in parcels.passed
         is_presented = task in self.presented.get(induct, self._lifts.awaited)
         if self.withdraws(induct) and not (has_come and is_presented):

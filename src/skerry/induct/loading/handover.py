@@ -43,8 +43,7 @@ from skerry.net.dock import Dock, Grant
 _RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
-_STUCK_S = 10.0  # a loading that is this late is named as a fault
-_LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
+_LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to come back, is named as a fault
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
 _OUT_OF_ORDER = "its pick may have got another parcel"
@@ -130,9 +129,7 @@ class HandoverControl:
             command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head {barcode_of(task)}"
             yield f"its sensors can't find a parcel: if you see it on the belt, run `{command}`"
         for task, one in self.doubts.items():
-            if one.waited_s >= self._context.handling_s + _STUCK_S or (
-                one.is_put_off and one.put_off_s >= _LONG_S
-            ):
+            if one.is_stuck(self._context.handling_s) or (one.is_put_off and one.put_off_s >= _LONG_S):
                 yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
             if max(parcel.seen_absent_s, parcel.missing_s or 0.0) >= _LONG_S:

@@ -21,6 +21,8 @@ from skerry.induct.loading.parcel import Parcel
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Sight
 
+_STUCK_S = 10.0
+
 
 class Stage(Enum):
     HELD = auto()  # until its carrier is committed and its vehicle confirms
@@ -111,6 +113,10 @@ class Loading:
     @property
     def waits_for_ledger(self) -> bool:
         return self.stage in (Stage.HELD, Stage.BOUND)
+
+    def is_stuck(self, handling_s: float) -> bool:
+        """Whether its vehicle should long have told of the lift."""
+        return self.waited_s >= handling_s + _STUCK_S
 
     def on(self, event: Event) -> None:
         moves = TRANSITIONS.get(self.stage, {})

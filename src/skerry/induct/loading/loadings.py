@@ -113,23 +113,16 @@ class Loadings:
         if (is_over or was_rejected) and not self._awaits_a_reading(row):
             loading, evidence = self.in_doubt[row.task], row.evidence | self._belt.evidence(row.task)
             has_left = row.picked or was_rejected
-            if not has_left and loading.stage is not Stage.HELD:
-                self._guard_against_a_late_pick(loading)
+            if (
+                not has_left
+                and loading.stage is not Stage.HELD
+                and self._belt.may_be_picked_in_vain(row.task)
+            ):
+                self._belt.beware_of(loading.robot)
             self._belt.divert(row.task)
             self._on(loading, Event.ROW_SETTLED)
             if has_left and (carried := replace(row, picked=True, evidence=evidence)) != row:
                 self._ledger.write(carried)
-
-    def _guard_against_a_late_pick(self, given_up: Loading) -> None:
-        """Its vehicle may yet finish that pick, and would then get any other parcel that is presented to it.
-        A belt with several berths can present several. So there, the loadings for which that vehicle has yet
-        to come back are given up too."""
-        if self._belt.may_be_picked_in_vain(given_up.task):
-            self._belt.beware_of(given_up.robot)
-        may_get_another = self._context.equipment.berths > 1 and not given_up.is_put_off
-        for other in self.in_doubt.values() if may_get_another else ():
-            if other.robot == given_up.robot and other.is_put_off:
-                other.waited_s = inf
 
     def _awaits_a_reading(self, row: Row) -> bool:
         """Its carrier has got to a chute before the belt's sensor has had time to show the pick."""

@@ -19,7 +19,6 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
 
 _AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the whole fleet
-_ORDER_ARRIVES_S = 4.0  # two round trips, if its hold has to be renewed
 
 
 class Pairing:
@@ -52,10 +51,13 @@ class Pairing:
         return any(self.allows(task, robot) for task in self._queue.parcels)
 
     def may_load(self, now: float, robot: NodeId) -> bool:
-        """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
-        its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
-        is_ordered = any(one.lasted_s < _ORDER_ARRIVES_S for one in its_loadings)
-        return not is_ordered and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
+        """A robot has at most one loading in doubt at a belt. A belt knows which vehicle picks, but not which
+        order that vehicle is carrying out, so with two it could hand out the wrong parcel."""
+        is_free = self._loading_of(robot) is None
+        return is_free and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
+
+    def _loading_of(self, robot: NodeId) -> Loading | None:
+        return next((loading for loading in self._in_doubt.values() if loading.robot == robot), None)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
         """A parcel could leave, but this robot can take none, so one that can may be waiting behind it.
@@ -64,7 +66,9 @@ class Pairing:
         """
         if loading := self._in_doubt.get(self._head.task or ""):
             return loading.robot != robot and loading.lasted_s > self._context.handling_s
-        return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
+        is_stuck = (own := self._loading_of(robot)) is not None and own.is_stuck(self._context.handling_s)
+        can_take_none = is_stuck or not self.has_a_parcel_for(robot)
+        return can_take_none and any(map(self._can_leave, self._queue.parcels))
 
     def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:
         most = max(self._berths.robots[robot].aboard for robot in robots)
