@@ -333,3 +333,22 @@ def test_a_pick_that_is_cut_short_is_not_repeated_though_no_driver_reports_a_fai
     site.start(0)
     assert site.follow(*"ab", for_s=20) == ["unconfirmed", "waiting"]
     assert (site.line, stop_of(site).after) == (list("ab"), ("a",))
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+@pytest.mark.parametrize("comes_again", [False, True])
+def test_no_step_of_the_clock_decides_whether_a_barcode_was_scanned_twice(monkeypatch, step_s, comes_again):
+    """Bug 4005. A parcel that comes again after its delivery is no reason for a stop."""
+    site = StandSite(monkeypatch, "a")
+    if not comes_again:
+        assert site.submit("a", attempt=2) is StatusCode.SAVED
+        site.wall_error_s = step_s
+    site.start(0)
+    site.run(60, lambda: site.places["a"] == "eject-0")
+    site.run(2)
+    site.crash(0)
+    if comes_again:
+        site.wall_error_s = step_s
+        site.put_on("a", attempt=2)
+    site.run(2)
+    assert bool(stop_of(site)) != comes_again

@@ -7,7 +7,7 @@ proven to have left. The stand's *line* is its tasks that have no such proof, by
     waits, or is being loaded             goes on
     has a pick that no sensor has shown   waits for its delivery
     has ended, as by a cancel             *stops*, since its parcel may or may not still be there
-    was saved while its barcode waited    stops, since one parcel may have been scanned twice
+    was saved while its barcode was open  stops, since one parcel may have been scanned twice
 
 A stop lasts until a person has taken such parcels off, and has named the parcel at the head. That says
 nothing about the parcels behind the head, so a task that has ended among those stops the stand in its turn.
@@ -149,6 +149,9 @@ def _has_left(row: Row) -> bool:
 
 
 def _may_repeat(row: Row, earlier: Row) -> bool:
-    """Whether `earlier` has the same barcode, and was still on the stand when `row` was saved."""
-    was_there = earlier.serial < row.serial and (earlier.picked_up_at or earlier.end.at) > row.saved_at
+    """Whether `earlier` has the same barcode, and had no outcome yet when `row` was saved.
+
+    Serials and cursors come from one counter, so they give that order whatever any clock has done.
+    """
+    was_there = earlier.serial < row.serial < (earlier.end.cursor or inf)
     return was_there and barcode_of(earlier.task) == barcode_of(row.task)
