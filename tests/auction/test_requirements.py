@@ -1,9 +1,11 @@
 """Parcels that only some robots can take, and belts that give up only their head."""
 
+import pytest
+
 from skerry.model.capabilities import Capabilities
 from skerry.model.ports import Docking
 from tests.auction import test_charging as charging
-from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
 
 OVERSIZE = 1
@@ -68,6 +70,23 @@ def test_a_robot_that_has_come_for_an_oversize_parcel_is_not_given_an_older_ordi
     offer_oversize(rig, "big")
     rig.run(2)
     assert station.participant.award([1], station.now) == ("big", 1)
+
+
+@pytest.mark.parametrize(
+    ("able", "ahead_s"), [({1}, 60), ({1}, 600), ({0, 1}, 5)], ids=["old", "priority", "every robot is able"]
+)
+def test_but_a_requirement_leads_only_a_little_and_only_if_some_robot_lacks_it(
+    able: set[int], ahead_s: float
+) -> None:
+    """Bug 4058."""
+    rig = mixed(20, 30, able=able)
+    station = rig.members[INDUCT]
+    offer_oversize(rig, "big")
+    rig.run(2)
+    robot = rig.agreed()["big"]
+    assert robot is not None
+    station.participant.offer("plain", EJECT, station.now - ahead_s, station.now, fresh=True)
+    assert station.participant.award([robot], station.now) == ("plain", robot)
 
 
 def test_an_ordinary_parcel_leaves_the_abler_of_two_ready_robots_in_its_berth() -> None:

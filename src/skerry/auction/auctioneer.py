@@ -218,7 +218,10 @@ class DefaultAuctioneer:
         logical_now_s = self._gossip.clock.at(now)
         belt = [self._waiting(task, allowed.get(task, ())) for task in self._in_order()]
         task, robot = next_pickup(
-            belt, self._context.capabilities, lambda robot: self._bids.has_stopped(robot, logical_now_s)
+            belt,
+            self._context.capabilities,
+            len(self._context.robots),
+            lambda robot: self._bids.has_stopped(robot, logical_now_s),
         )
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
