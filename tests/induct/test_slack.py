@@ -78,7 +78,9 @@ def test_a_robot_with_a_capability_takes_an_urgent_parcel_that_does_not_need_it(
     assert loaded(site, 2) == ["urgent", "big"]
 
 
-def test_a_stream_of_urgent_parcels_holds_no_parcel_up_for_ever(monkeypatch):
+@pytest.mark.parametrize("disk", [None, "kept", "empty"])
+def test_a_stream_of_urgent_parcels_holds_no_parcel_up_for_ever(monkeypatch, disk):
+    """Bug 4060, if its station restarts."""
     monkeypatch.setattr(ranking, "OVERTAKEN_MAX", 3)
     site = FakeSite(late=[0])
     site.submit("idle")
@@ -86,6 +88,9 @@ def test_a_stream_of_urgent_parcels_holds_no_parcel_up_for_ever(monkeypatch):
     for number in range(4):
         submit(site, f"urgent-{number}", 200)
         order = loaded(site, number + 1)
+        if disk and number == 1:
+            site.run(3)
+            site.restart(HOME, disk)
     assert order == ["urgent-0", "urgent-1", "urgent-2", "idle"]
 
 

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import time
 import tomllib
 
 import pytest
@@ -57,18 +56,18 @@ def test_a_real_vehicle_takes_the_head_of_a_default_belt_and_no_stand_in_follows
     assert "stand_in_refused" in site.log("robot-1") and not picked(site, "robot-1")
 
 
-def test_the_head_of_a_default_belt_waits_for_a_full_chute(site):
+def test_the_head_of_a_default_belt_does_not_wait_long_for_a_full_chute(site):
+    """Bug 4053."""
     make_real(site, "robot-0")
     with site.editing("site") as file:
         file["induct"]["blocked_head_s"] = 0.5
     site.start("induct-0", "eject-0", "robot-0")
     eventually(lambda: "site_is_real" in site.log("induct-0") and "started" in site.log("eject-0"))
-    (button := site.folder / "state" / "eject-0.full").write_text("1")
+    (site.folder / "state" / "eject-0.full").write_text("1")
     eventually(lambda: '"full": true' in site.log("eject-0"))
     site.submit("A")
-    time.sleep(4)
-    button.unlink()
-    assert site.await_state("A", "delivered", "undeliverable")["state"] == "delivered"
+    assert site.await_state("A", "delivered", "undeliverable")["reason"] == "chute_full"
+    eventually(lambda: "needs a person at its stand" in skerry("status", "--site", site.folder).stdout)
 
 
 def test_a_stand_from_which_a_stand_in_has_picked_stops_when_the_first_real_vehicle_comes(site):

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from tests.induct.fake_site import UNIX_S
 from tests.transfer.test_evidence import TrackingSite
 
 
@@ -56,3 +57,17 @@ def test_an_urgent_parcel_that_comes_late_does_not_wait_for_the_whole_belt(monke
     site.places["G"] = "stand"
     site.run(200, until=lambda: site.places["G"] != "stand")
     assert sum(site.places[parcel] == "stand" for parcel in others) >= 9
+
+
+def test_a_parcel_near_its_cutoff_that_was_still_riding_in_goes_first_once_it_has_come(monkeypatch):
+    """Bug 4059."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0, late=[0])
+    for parcel in "PQRST":
+        site.submit(parcel)
+    site.places["U"] = "coming"
+    site.submit("U", cutoff=UNIX_S + site.now + 150)
+    site.start(0)
+    site.run(60, until=lambda: site.places["P"] != "stand")
+    site.places["U"] = "stand"
+    site.run(200, until=lambda: site.places["U"] != "stand")
+    assert site.counts["parcel_absent"] and [site.places[parcel] for parcel in "QRST"] == ["stand"] * 4

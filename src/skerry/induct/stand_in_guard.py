@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.roles.ledger_roles import HeldLedger
-from skerry.model.equipment import Equipment
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NOBODY, NodeId
@@ -30,15 +29,13 @@ class StandInGuard:
         self._held = held
         self._ledger = held[context.me].ledger
         self._handover = handover
-        self._overruled: Equipment | None = None
 
     def learn(self) -> None:
         """Call it before the belt is used, and again after each new plan, which resets the equipment."""
         context, hardware = self._context, self._context.hardware
         hardware.learn(max(held.ledger.header.real for held in self._held.values()))
         if hardware.real and hardware.gives_only_its_head and not context.equipment.is_fifo:
-            context.equipment = self._overruled = replace(context.equipment, belt="fifo")
-        hardware.is_fifo_unasked = context.equipment is self._overruled
+            context.equipment = replace(context.equipment, belt="fifo")
 
     def record(self) -> None:
         """Call it while the station serves. Stand-ins may have been given parcels that are still here."""

@@ -26,7 +26,6 @@ class Hardware:
     real: Real = Real.NOTHING  # it only rises
     is_stand_in: bool = False  # a robot's vehicle
     gives_only_its_head: bool = False  # an induct station's belt, which can't present a chosen parcel
-    is_fifo_unasked: bool = False  # that belt is first-in, first-out, though the plan says otherwise
 
     def learn(self, real: Real) -> None:
         self.real = max(self.real, real)

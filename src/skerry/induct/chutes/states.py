@@ -175,8 +175,18 @@ class ChuteStates:
             self.revision += 1
 
     def forget_silences(self) -> None:
+        for chute in self._silent:
+            self._latest.pop(chute, None)
         self._silent.clear()
         self.revision += 1
+
+    def has_answered(self, chute: NodeId) -> bool:
+        """Whether it has told its state since this station started, and since any silence that was forgotten."""
+        return chute in self._latest
+
+    def ask(self, chute: NodeId) -> None:
+        """A chute answers its drain with its state."""
+        self._wire.send(chute, ChuteDrain(self._registry.about(chute)))
 
     def read_drain(self, chute: NodeId, incarnation: int) -> ServiceState | None:
         """Call it until it gives the chute's state, as read from a quorum since that incarnation began."""
@@ -236,7 +246,7 @@ class ChuteStates:
         ]
         unheard = [chute for chute in chutes if chute not in self._heard or self._heard[chute].at < since]
         for chute in unheard:
-            self._wire.send(chute, ChuteDrain(self._registry.about(chute)))
+            self.ask(chute)
         return not unheard and all(map(self.is_blocked, chutes))
 
     def load_of(self, chute: NodeId) -> float:
@@ -271,7 +281,7 @@ class ChuteStates:
             return False
         if last_incarnation == incarnation and last_number > state.number:
             return False
-        self._latest[chute] = incarnation, state.number
+        is_first, self._latest[chute] = chute not in self._latest, (incarnation, state.number)
         if state.wants_answer:
             self._wire.send(chute, ChuteHeard(incarnation, state.number))
         before = self._standing(chute)
@@ -285,7 +295,7 @@ class ChuteStates:
             self._tell_at = min(self._tell_at, now + _TELL_AGAIN_S[0])
         is_news = self._standing(chute) != before
         self.revision += is_news
-        return is_news
+        return is_news or is_first
 
     def step(self, now: float) -> float:
         """Tells chutes of their drains. That also asks them for their news."""
@@ -307,7 +317,7 @@ class ChuteStates:
             unheard, pending = self.blocked() - self._late_at.keys(), filter(self.is_pending, registry.chutes)
             owed = sorted(filter(self._context.floor.has, unheard.union(pending)))
             for chute in owed:
-                self._wire.send(chute, ChuteDrain(registry.about(chute)))
+                self.ask(chute)
             self._ask_by_a_mirror([chute for chute in owed if chute not in self._late_at])
             self._tell_at = now + self._backoff.count_try() if owed else inf
         return min(self._tell_at, self._next_late_at())

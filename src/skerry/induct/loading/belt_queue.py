@@ -6,8 +6,9 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
     a parcel that is   becomes      when
     saved              held back    its row is committed, and a scan shows it (`_admit`)
     held back          on offer     it is open, its label is right, its eject station is not withheld, and
-                                    some robot of the site has what it requires
-    on offer           held back    one of those four is no longer true, or the whole queue `is_paused`
+                                    some robot of the site has what it requires. After a restart, its eject
+                                    station must also have answered (`first_answers.py`)
+    on offer           held back    one of those is no longer true, or the whole queue `is_paused`
     on the belt        missing      a scan lacks it, after the belt has refused a loading (`scan_again`)
     missing            held back    a scan shows it again
     being loaded       resting      the belt has not shown it, so the loading is called off (`put_back`)
@@ -28,6 +29,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt, unaccounted_for
 from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.blind_stand import BlindStand
+from skerry.induct.loading.first_answers import FirstAnswers
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.pace import Pace
@@ -68,6 +70,7 @@ class BeltQueue:
         self._ranking = Ranking(context, ledger, config, self.pace)
         self._withholding = Withholding(chutes, BarredChutes(context))
         self.withhold = self._withholding.ask
+        self._first_answers = FirstAnswers(chutes)
         self._coming: set[str] = set()  # to a first-in, first-out belt
         self._unlisted: set[str] = set()  # their parcels may be on the belt, though its list lacks them
         self.parcels: dict[str, Parcel] = {}
@@ -121,6 +124,8 @@ class BeltQueue:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
         self._epoch, self.is_undone = epoch, self._awaits_acceptance(self._ledger.rows)
         self._withholding.forget_silences()
+        if epoch > 1:
+            self._first_answers.on_restart(now)
         self.stand.open()
         self._unlisted = forgotten_diversions(
             self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
@@ -133,9 +138,9 @@ class BeltQueue:
         tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)
         self._ranking.recall_arrivals(sorted(dict.fromkeys(tasks), key=self._serial), now)
         for label in labels:
-            self.parcels[label.task] = Parcel(self._ranking.arrived_at(label.task, now), label.eject)
+            self.parcels[label.task] = self._ranking.new_parcel(label.task, label.eject, now)
         for label, robot in (in_doubt := self._belt.in_doubt()).items():
-            parcel = Parcel(self._ranking.arrived_at(label.task, now), label.eject)
+            parcel = self._ranking.new_parcel(label.task, label.eject, now)
             self._loadings.take_up(label.task, parcel, robot, now)
         return [*labels, *in_doubt]
 
@@ -215,6 +220,12 @@ class BeltQueue:
             self._switch_withholding(now)
         elif withholding.has_releases:
             self._switch_withholding(now, in_halt=True)
+
+    def await_first_answers(self, now: float, *, halted: bool) -> float:
+        """Says when to call again."""
+        if self._first_answers.step(now):
+            self.review(now, in_halt=halted or self._auctioneer.fleet_halted(now))
+        return self._first_answers.due
 
     def hold_back_changed(self, now: float) -> None:
         """A robot has come, so the parcels that are being given up or redirected must go off offer."""
@@ -345,8 +356,8 @@ class BeltQueue:
             self.parcels[row.task] = Parcel(now, row.eject, missing_s=inf)
         elif (fresh := epoch == self._epoch) or is_seen or never_left:
             self._switch_withholding(now)
-            arrived_at = self._ranking.arrived_at(row.task, now)
-            self.parcels[row.task] = Parcel(arrived_at, row.eject, fresh, missing_s=None if is_seen else 0.0)
+            parcel = self.parcels[row.task] = self._ranking.new_parcel(row.task, row.eject, now)
+            parcel.fresh, parcel.missing_s = fresh, None if is_seen else 0.0
         else:
             self._recorder.count("handover_inferred_from_scan")
             evidence = row.evidence | self._belt.evidence(row.task)
@@ -377,6 +388,7 @@ class BeltQueue:
         is_there = not (parcel.is_missing or parcel.rest_s)
         can_go = is_there and not (parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
+        has_chute = has_chute and not self._first_answers.awaits(row.eject, now)
         if routed and can_go and has_chute and self._context.capabilities.is_met(requires):
             if parcel.offer is None or parcel.offer.level != row.level:
                 self.offer(task, now, in_halt=in_halt)

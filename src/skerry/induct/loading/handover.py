@@ -263,6 +263,7 @@ class HandoverControl:
         self.undecided = False
         is_awaited = bool(self.robots) and self._queue.has_offers
         wake = self._head.watch(now, is_awaited=is_awaited, is_stopped=halted or self.hears_of_a_stop)
+        wake = min(wake, self._queue.await_first_answers(now, halted=halted))
         wake = wake if self.is_held else min(wake, self._start_loading(now, halted=halted))
         if self.doubts:
             return min(wake, max(now + TRANSFER_POLL_S, self._belt.quiet_until()))
@@ -319,9 +320,7 @@ class HandoverControl:
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
             is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
             return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
-        # A diversion stops a blind stand until a person comes, so only a plan that says "fifo" asks for one.
-        may_wait = self._context.hardware.is_fifo_unasked and self._belt.goes_by_order()
-        holds_up_the_rest = task == self._head.task and not (self.stand.is_held or may_wait)
+        holds_up_the_rest = task == self._head.task and not self.stand.is_held
         is_in_the_way = holds_up_the_rest and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])

@@ -19,6 +19,7 @@ from skerry.induct.loading.pace import Pace
 from skerry.induct.loading.parcel import Parcel
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import TIE_S
 
@@ -48,7 +49,18 @@ class Ranking:
             gap_s = _LEAST_GAP_S if saved_at else self._context.handling_s
             self._arrivals[task] = arrived_at = min(arrived_at - gap_s, now - waited_s)
 
-    def arrived_at(self, task: str, now: float) -> float:
+    def new_parcel(self, task: str, eject: NodeId, now: float) -> Parcel:
+        overtaken = self._overtakers(task) if task in self._arrivals else 0
+        return Parcel(self._arrived_at(task, now), eject, overtaken=overtaken)
+
+    def _overtakers(self, task: str) -> int:
+        """How many later parcels have left, by the ledger. A row is renewed so that later ones can be pruned."""
+        if (row := self._ledger.rows.get(task)) is None:
+            return 0
+        later = sum(other.picked and other.serial > row.serial for other in self._ledger.rows.values())
+        return OVERTAKEN_MAX if row.renewed else later
+
+    def _arrived_at(self, task: str, now: float) -> float:
         """No two parcels come onto a first-in, first-out belt at once, though one commit may save both."""
         if task in self._arrivals or not self._context.equipment.is_fifo:
             return self._arrivals.get(task, now)
@@ -65,13 +77,18 @@ class Ranking:
         return max(self._spread(parcel.arrived_at - lead_s), parcel.least_rank_s)
 
     def send_to_the_back(self, task: str, parcels: Mapping[str, Parcel], now: float) -> None:
-        """The belt has lacked it. So others go first, whatever their priorities, and more each time."""
+        """The belt has lacked it. So others go first, whatever their priorities, and more each time.
+
+        A parcel that is urgent lets only one go first, since it may just have been riding in.
+        """
         rows, wall, parcel = self._ledger.rows, self._context.wall(), parcels[task]
         others = [other for other in parcels if other != task and other in rows]
         last_s = max((self.rank_s(rows[other], parcels[other], wall) for other in others), default=-inf)
         parcel.arrived_at, parcel.least_rank_s = now, last_s + 2 * TIE_S
         as_urgent = sum(task in rows and rows[other].level >= rows[task].level for other in others)
         parcel.turns_to_wait = min(parcel.absences + as_urgent, _TURNS_MAX)  # those may be absent too
+        if task in rows and self._slack_s(rows[task], wall) < self._config.urgent_s:
+            parcel.turns_to_wait = 1
 
     def in_order(self, parcels: Mapping[str, Parcel]) -> tuple[list[str], bool]:
         """The parcels on offer in the order in which they are to leave, and whether any is urgent."""
