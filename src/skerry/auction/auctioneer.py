@@ -220,6 +220,7 @@ class DefaultAuctioneer:
         task, robot = next_pickup(
             belt, self._context.capabilities, lambda robot: self._bids.has_stopped(robot, logical_now_s)
         )
+        self._recorder.count("awards")
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
         parcel.awarded, parcel.untold_until = robot, min(parcel.untold_until, now + _UNTOLD_AWARD_S)

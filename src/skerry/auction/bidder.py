@@ -174,6 +174,7 @@ class DefaultBidder(BidderSteps):
                 self.charger = self._planner.charger
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
+        self._context.recorder.count("reviews" if logical_now_s >= self._review_s else "reviews_for_bids")
         self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
         gap_s = _review_gap_s(self._availability, now - self._availability_at, self._gossip.slowness)
         self._review_s = logical_now_s + gap_s * (0.5 + self._context.random.random())

@@ -9,6 +9,7 @@ from skerry.model.ports import WIRE_MTU
 from skerry.transfer.interlock import MARK, name_of_signal
 from skerry_testbed.sim.failpoints import Failpoints, Port, PowerCut
 from skerry_testbed.sim.node_process import Host
+from skerry_testbed.sim.processors import Processors, QueuedHost
 from skerry_testbed.sim.radio_network import RadioNetwork
 from skerry_testbed.sim.timeline import Agenda, Timeline
 from skerry_testbed.world.physics import Physics
@@ -21,14 +22,15 @@ class Network(RadioNetwork):
         timeline: Timeline,
         failpoints: Failpoints,
         on_power_cut: Callable[[NodeId, PowerCut], None],
+        processors: Processors | None = None,
     ) -> None:
         fleet_setup, wakes = physics.fleet_setup, Agenda(timeline)
-        self.hosts = {
-            node: Host(
-                name_of(node), fleet_setup.clocks[node].rate, timeline, wakes, partial(on_power_cut, node)
-            )
-            for node in fleet_setup.nodes
-        }
+
+        def host_of(node: NodeId) -> Host:
+            rest = fleet_setup.clocks[node].rate, timeline, wakes, partial(on_power_cut, node)
+            return QueuedHost(processors, node, *rest) if processors else Host(name_of(node), *rest)
+
+        self.hosts = {node: host_of(node) for node in fleet_setup.nodes}
         super().__init__(fleet_setup, self.hosts, timeline, wakes)
         self._physics = physics
         self._failpoints = failpoints

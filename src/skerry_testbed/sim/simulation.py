@@ -1,7 +1,8 @@
 """One run on virtual time.
 
 Each millisecond that has anything to do goes: faults, vehicle reports, dock and wire messages and the link
-tick, the client, then radio frames and timers. Nodes take no time to think and disks none to write.
+tick, the client, then radio frames and timers. Disks take no time to write, and nodes none to think unless
+the run is given a number of cores (`processors.py`).
 """
 
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from skerry_testbed.sim.failpoints import Failpoints, PowerCut
 from skerry_testbed.sim.fleet import ConfigOverrides, SimFleet
 from skerry_testbed.sim.http import SimHttp
 from skerry_testbed.sim.network import Network
+from skerry_testbed.sim.processors import Cores, Processors
 from skerry_testbed.sim.timeline import Timeline, ms_of
 from skerry_testbed.world.attendant import Stands
 from skerry_testbed.world.fault_schedule import FaultSchedule
@@ -42,6 +44,7 @@ class Simulation:
         writer: Callable[[Callable[[], float]], Writer],
         config: ConfigOverrides | None = None,
         failpoints: Failpoints | None = None,
+        cores: Cores | None = None,
     ) -> None:
         """`writer` makes the history's writer from the true clock."""
         config = config or ConfigOverrides()
@@ -55,7 +58,13 @@ class Simulation:
         self._world_recorder = WorldRecorder(fleet_setup, self.writer)
         self._faults = FaultSchedule(fleet_setup, self.load)
         self._links = Links(fleet_setup, self.physics)
-        self._network = Network(self.physics, self.timeline, self._failpoints, self._cut_power)
+        self.processors: Processors | None = None
+        if cores:
+            assert isinstance(self.writer, MemoryWriter), "a turn is priced from the counters as they rise"
+            self.processors = Processors(self.timeline, self.writer.counters, cores)
+        self._network = Network(
+            self.physics, self.timeline, self._failpoints, self._cut_power, self.processors
+        )
         self.hosts = self._network.hosts
         self.fleet = SimFleet(
             self.physics, self._network, self.timeline, self.writer, strategy, config, self._failpoints
