@@ -84,6 +84,7 @@ class Task(_Record):
     attempt: int
     uid: Annotated[str, _doc("No other task, at any station or time, has the same.")]
     saved_at: Annotated[_Time, _doc("Null for a task that was recovered from the belt.")] = None
+    loading_began_at: Annotated[_Time, _doc("Where its belt wait ends. Null if that is not known.")] = None
     picked_up_at: Annotated[_Time, _doc("Null also if a crash at that moment lost the time.")] = None
     ended_at: Annotated[_Time, _doc("When a station recorded the outcome.")] = None
     ejects: Annotated[tuple[str, ...], _doc("Its chutes, any of which will do.")] = ()

@@ -74,7 +74,7 @@ def test_without_a_scanner_a_person_says_that_the_parcel_is_on_the_belt(word, si
 
     def look(node, now):
         stop, barcode = re.search(
-            r"stand induct-0 --stop (\d+) --head (\w+)", node._handover.fault()
+            r"stand induct-0 --stop (\d+) --head=(\w+)", node._handover.fault()
         ).groups()
         say = partial(node.requests.name_head, int(stop) + (word != "true"), barcode, now, answers.append)
         if word != "none":

@@ -11,6 +11,7 @@ from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import (
+    LIFT_MS_MAX,
     TRIP_MAX,
     CarrierStatus,
     LedgerHeader,
@@ -79,6 +80,7 @@ rows = st.builds(
     evidence=st.sampled_from(ParcelEvidence),
     hold=st.binary(max_size=1),
     trip=small,
+    lift_ms=small,
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
@@ -135,6 +137,7 @@ def test_the_largest_messages_fit() -> None:
         ),
         permit_round=count,
         trip=TRIP_MAX,
+        lift_ms=LIFT_MS_MAX,
     )
     undelivered = replace(row, votes=(), proposed=replace(route, requires=()))
     assert len(msgpack.encode(undelivered)) < len(msgpack.encode(row)) <= _ROW_BYTES_A_MESSAGE

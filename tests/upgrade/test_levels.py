@@ -1,11 +1,15 @@
 """A level is raised only on purpose and never lowered, and a release that is too old for it says so."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.admin.plan_review import objections_to_completing
 from skerry.admin.site_folder import SiteFolder
+from skerry.ledger.row_table import digest_of
 from skerry.model.errors import BadInput
 from skerry.model.formats import PROTOCOL_LEVEL, ReleaseTooOld
+from skerry.model.ledger_rows import Row
+from skerry.model.task_routes import Terms
 from skerry.site_plan import SignedPlan, successor, transfer
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import check_acceptable, draft_of
@@ -62,3 +66,8 @@ def test_a_node_does_not_fall_back_on_its_disks_plan_from_a_plan_file_of_a_highe
         folder.save(raised(folder.plan(), lambda plan: folder.sign(plan, None)))
         done = skerry("robot", site.folder / "robot-0.toml")
         assert done.returncode == 2 and "site.plan: the site's plan has protocol level" in done.stderr
+
+
+def test_a_row_of_level_1_has_the_digest_that_the_release_of_that_level_gives_it():
+    row = Row("P#1@0/5f0c", Terms(0xA000), 7, b"salt", picked=True, carrier=3, picked_up_at=1.5)
+    assert digest_of(row) == 1155993930996524646 != digest_of(replace(row, lift_ms=1))

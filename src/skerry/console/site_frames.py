@@ -60,8 +60,8 @@ def frame_of(
     stations = _stations_of(floor.inducts, status)
     on_belts = [entry for entry in open_entries if entry.task.state in (State.WAITING, State.CLAIMED)]
     queues = {**Counter(entry.task.induct for entry in on_belts), **dict.fromkeys(unread, UNKNOWN)}
-    saved, picked_up, delivered = tally.times
-    figures = Trends(None, [], []) if unread else trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
+    saved, loaded, delivered = tally.times
+    figures = Trends(None, [], []) if unread else trends(saved, loaded, delivered, t, WINDOW_S, TREND_S)
     robots, ejects, labelled = status.robots, status.ejects, NodeLabels(floor.labels).in_text
     cell_of = _cell_finder(floor)
     return Frame(
@@ -96,7 +96,7 @@ def frame_of(
 
 
 def steps_of(entry: TaskEntry, labels: NodeLabels) -> Iterator[Step]:
-    task, saved, picked_up, ended, _ = entry
+    task, saved, picked_up, ended, *_ = entry
     if saved < inf:
         yield Step(saved, f"saved at {labels.label(task.induct)}")
     if picked_up < inf:

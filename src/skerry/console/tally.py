@@ -16,7 +16,7 @@ from skerry.model.tasks import State
 
 
 class Tally(NamedTuple):
-    times: Times  # three rows: when each task was saved, picked up and delivered
+    times: Times  # three rows: when each task was saved, began to be loaded, and was delivered
     failed: list[TaskEntry]  # the latest first
     by_chute: list[tuple[str, int]]
     by_destination: list[tuple[str, int]]
@@ -25,14 +25,14 @@ class Tally(NamedTuple):
 def tally_of(entries: Sequence[TaskEntry], since: float) -> Tally:
     """Deliveries count from `since`. A parcel whose arrival has no time has no belt wait either."""
     is_delivered = np.array([entry.task.state is State.DELIVERED for entry in entries], bool)
-    saved, picked_up, ended = (
-        np.fromiter(map(attrgetter(step), entries), float) for step in ("saved", "picked_up", "ended")
+    saved, loading_began, ended = (
+        np.fromiter(map(attrgetter(step), entries), float) for step in ("saved", "loading_began", "ended")
     )
     delivered = [entries[at].task for at in np.flatnonzero(is_delivered & (ended > since)).tolist()]
     others = (entries[at] for at in np.flatnonzero(~is_delivered).tolist())
     failed = (entry for entry in others if entry.task.state is State.UNDELIVERABLE)
     return Tally(
-        np.array([saved, np.where(saved < inf, picked_up, inf), np.where(is_delivered, ended, inf)]),
+        np.array([saved, np.where(saved < inf, loading_began, inf), np.where(is_delivered, ended, inf)]),
         heapq.nlargest(LISTED, failed, key=attrgetter("ended")),
         Counter(map(attrgetter("eject"), delivered)).most_common(),
         Counter(filter(None, map(attrgetter("destination"), delivered))).most_common(LISTED),

@@ -30,6 +30,7 @@ class TaskEntry(NamedTuple):
     picked_up: float
     ended: float
     read: float
+    loading_began: float  # where its belt wait ends
 
 
 class TaskTable:
@@ -65,7 +66,8 @@ class TaskTable:
 
         for task in tasks:
             ended = ours(task.ended_at, now) if task.ended else inf
-            entry = TaskEntry(task, ours(task.saved_at), ours(task.picked_up_at), ended, now)
+            loading_began = ours(task.loading_began_at or task.picked_up_at)
+            entry = TaskEntry(task, ours(task.saved_at), ours(task.picked_up_at), ended, now, loading_began)
             with self._lock:
                 known = self._entries.get(task.uid)
                 if known is not None and known.task.ended and not task.ended:

@@ -12,6 +12,7 @@ from zlib import crc32
 
 import numpy as np
 from msgspec import msgpack
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from skerry.model.ledger_rows import Row
@@ -22,9 +23,19 @@ END: Position = (2**63, 0)
 
 _FEW_ROWS = 256  # NumPy takes longer to start than to compare so many
 
+_LEVEL_1_FIELDS = Row.__struct_fields__.index("trip") + 1
+
 
 def place_of(row: Row) -> Position:
     return row.serial, crc32(row.task.encode())
+
+
+def digest_of(row: Row) -> int:
+    """Replicas of two releases compare digests, so a later level's field counts only once it is in use."""
+    fields, count = astuple(row), len(Row.__struct_fields__)
+    while count > _LEVEL_1_FIELDS and not fields[count - 1]:
+        count -= 1
+    return int.from_bytes(blake2b(msgpack.encode(fields[:count]), digest_size=8).digest())
 
 
 class RowTable:
@@ -44,7 +55,7 @@ class RowTable:
         return copy
 
     def put(self, row: Row) -> None:
-        digest = int.from_bytes(blake2b(msgpack.encode(row), digest_size=8).digest())
+        digest = digest_of(row)
         held = self.rows.get(row.task)
         if held is not None and held.serial == row.serial:
             at = self._index(held)

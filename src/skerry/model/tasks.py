@@ -133,6 +133,7 @@ class TaskStatus(Struct, frozen=True):
     task: str = ""  # its unique id
     # Unix times, each by the wall clock of the station that recorded the step.
     saved_at: float | None = None
+    loading_began_at: float | None = None
     picked_up_at: float | None = None
     ended_at: float | None = None
     expected_at: float | None = None  # its delivery, if the task is open and that can be told

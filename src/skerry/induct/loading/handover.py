@@ -32,10 +32,11 @@ from skerry.induct.loading.pairing import Pairing
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.ledger_rows import LIFT_MS_MAX, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext, Sight
 from skerry.model.requests import BERTHS_BLOCKED
+from skerry.model.shell_commands import with_command
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant
@@ -127,8 +128,9 @@ class HandoverControl:
 
     def _hold_ups(self) -> Iterator[str]:
         for task, stop in self.asked_of_a_person().items():
-            command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head {barcode_of(task)}"
-            yield f"its sensors can't find a parcel: if you see it on the belt, run `{command}`"
+            command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head="
+            advice = "its sensors can't find a parcel: if you see it on the belt, run "
+            yield with_command(advice, command, barcode_of(task), FAULT_CHARS)
         for task, one in self.doubts.items():
             if one.waited_s >= self._context.handling_s + _STUCK_S or (
                 one.is_put_off and one.put_off_s >= _LONG_S
@@ -384,15 +386,17 @@ class HandoverControl:
 
     def _follow(self, loading: Loading, now: float, *, halted: bool = False) -> None:
         is_cut_off = not (self.on_the_wire and self._drains.has_caught_up)
-        was_held = loading.stage is Stage.HELD
+        was_held, was_uncommitted = loading.stage is Stage.HELD, loading.waits_for_ledger
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
+        if was_uncommitted and not loading.waits_for_ledger:
+            loading.lifting_at = now
         if was_held and loading.stage is Stage.LIFTING:
             self._filling.on_lifting(loading)
         elif loading.stage is Stage.MOVED:
             if loading.was_put_off:
                 self._renumber_if_left_behind(loading, now)
             self._filling.on_pickup(loading, now)
-            self._record_pickup(loading)
+            self._record_pickup(loading, now)
             self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
@@ -410,11 +414,15 @@ class HandoverControl:
             trip = self._filling.on_ordered(Award(row.task, loading.robot, loading.speed_m_s, now))
             self._ledger.write(replace(row, trip=trip, call_offs=row.call_offs + 1))
 
-    def _record_pickup(self, loading: Loading) -> None:
+    def _record_pickup(self, loading: Loading, now: float) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:
             return
         self._grant(row, loading.robot)
         evidence = row.evidence | self._belt.evidence(row.task)
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
-        self._ledger.write(replace(row, picked_up_at=self._context.wall()) if row.open else row)
+        if row.open:
+            is_timed = self._context.plan_port.protocol_level >= 2 and not loading.was_put_off
+            lift_ms = int(min(max(now - loading.lifting_at, 0.0) * 1000, LIFT_MS_MAX)) if is_timed else 0
+            row = replace(row, picked_up_at=self._context.wall(), lift_ms=lift_ms)
+        self._ledger.write(row)

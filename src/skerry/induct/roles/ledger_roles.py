@@ -372,6 +372,8 @@ def _status_of(
     seen_at = row.eject if row.carrier_status.at_eject else came_from
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
+    has_had_a_carrier = row.picked or row.carrier != NOBODY or bool(row.permits)
+    picked_up_at = None if row.open and not row.shows_a_pickup else times.picked_up_at or None
     overflow = None if row.wanted.overflow == NOBODY else row.wanted.overflow
     wanted = row.ejects, overflow, row.wanted.destination, row.requires
     return TaskStatus(
@@ -380,11 +382,12 @@ def _status_of(
         state,
         robot=None if robot == NOBODY else robot,
         overdue=state is State.PICKED_UP and row.carrier_status.overdue,
-        last_seen=floor.cell_of(seen_at) if seen else None,
+        last_seen=floor.cell_of(seen_at) if seen and has_had_a_carrier else None,
         reason=None if row.open else row.end.kind.reason,
         task=task,
         saved_at=row.saved_at or None,
-        picked_up_at=None if row.open and not row.shows_a_pickup else times.picked_up_at or None,
+        loading_began_at=picked_up_at - row.lift_ms / 1000 if picked_up_at and row.lift_ms else None,
+        picked_up_at=picked_up_at,
         ended_at=times.ended_at or None,
         expected_at=outlook.expected_at,
         at_risk=outlook.at_risk,

@@ -73,6 +73,7 @@ class Backend:
             last_seen=self.known_place(status.last_seen),
             reason=status.reason,
             saved_at=time_of(status.saved_at),
+            loading_began_at=time_of(status.loading_began_at),
             picked_up_at=time_of(status.picked_up_at),
             ended_at=time_of(status.ended_at),
             ejects=tuple(map(name_of, request.ejects)),

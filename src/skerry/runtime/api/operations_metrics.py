@@ -39,7 +39,7 @@ class OperationsMetrics:
         self._missed = Counter("skerry_missed_cutoffs", missed, registry=registry)
         self._belt_wait_s = Histogram(
             "skerry_belt_wait_seconds",
-            "From saving a task to its pickup. It is counted when the task ends.",
+            "From saving a task to the start of its loading. It is counted when the task ends.",
             buckets=(1, 2, 5, 10, 15, 20, 30, 45, 90, 300),
             registry=registry,
         )
@@ -95,7 +95,7 @@ class OperationsMetrics:
         """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
         self._outcomes.labels(task.state).inc()
         if task.saved_at is not None and task.picked_up_at is not None:
-            self._belt_wait_s.observe(max(0.0, task.picked_up_at - task.saved_at))
+            self._belt_wait_s.observe(max(0.0, (task.loading_began_at or task.picked_up_at) - task.saved_at))
         if (cutoff := task.task_request.cutoff) is not None and task.state is not State.CANCELLED:
             ended_by = task.ended_at or self._context.wall()
             self._missed.inc(task.state is State.UNDELIVERABLE or ended_by > cutoff)
