@@ -63,6 +63,7 @@ class Warehouse:
             if odd
             else ""
         )
+        terms |= {"placed": True} if self.site.has_parcels and not self.site.release else {}
         return Parcel(f"{MARK}{self._count}-{self.random.randrange(9999)}{tail}", induct, eject, **terms)
 
     def read(

@@ -1,6 +1,7 @@
 """A site whose one induct station is a stand, and the person who tends it."""
 
 from skerry.auction import STRATEGY
+from skerry.induct.loading.blind_stand import BlindStand
 from skerry.induct.stand_in_guard import StandInGuard
 from skerry_testbed.checker import judge
 from skerry_testbed.history import MemoryWriter, events
@@ -58,6 +59,21 @@ def test_the_checker_sees_a_station_that_takes_its_stand_for_a_belt_that_present
     """Bug 2001."""
     monkeypatch.setattr(StandInGuard, "learn", lambda self: None)
     assert {"mistaken", "untrue"} <= {violation.clause for violation in judge(run(cancelled=1)).violations}
+
+
+SLOW_HANDS = "put_s = 20\nchute_sensors = false"
+
+
+def test_no_robot_picks_before_the_person_has_put_the_parcel_down():
+    """Bug 4004. The person tries to submit each parcel first, as the manual of 0.5.0 said."""
+    history = run(SLOW_HANDS)
+    assert outcomes(history) == ["delivered"] * 4 and judge(history).kept
+    assert min(handover.began for handover in history.of(events.Handover)) >= 25
+
+
+def test_the_checker_sees_a_stand_that_saves_a_parcel_which_is_still_in_hand(monkeypatch):
+    monkeypatch.setattr(BlindStand, "takes_only_placed_parcels", False)
+    assert "unconfirmed" in {violation.clause for violation in judge(run(SLOW_HANDS)).violations}
 
 
 class CrashAtTheFirstOrder(Failpoints):

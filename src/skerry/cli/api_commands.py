@@ -173,12 +173,16 @@ def _options_for(task: Task) -> str:
     "tasks requires it.",
 )
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
-def submit(client: Client, task: str, induct: str, attempt: int, route: _Route, **fields: object) -> Reply:
+@click.option("--placed", is_flag=True, help="The parcel already lies at the back of its stand.")
+def submit(
+    client: Client, task: str, induct: str, attempt: int, route: _Route, placed: bool, **fields: object
+) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode.
 
     \b
     skerry submit P-1 --induct induct-0 --eject eject-1 --scanned-at "$(date -u +%FT%TZ)"
     """
+    fields |= {"placed": True} if placed else {}
     return client.transport.submit(induct, task, attempt, {**route(), **fields})
 
 

@@ -103,17 +103,20 @@ class Client:
         priority: int = 0,
         attempt: int = 1,
         scanned_at: datetime | None = None,
+        placed: bool = False,
     ) -> Task:
         """Saves a task. After `Unknown`, call it again with the same arguments.
 
         Give either `eject`, which may be a list, or a `destination` and the `sort_plan` that has it.
         `Gone` says that this attempt was saved long ago, and has ended.
+        `placed` says that the parcel already lies on its stand, which a blind stand may require.
         """
         submission = Submission(
             barcode, induct, eject, overflow=overflow, destination=destination, requires=requires,
             sort_plan=sort_plan, cutoff=cutoff, priority=priority, attempt=attempt, scanned_at=scanned_at,
         )  # fmt: skip
-        return self.transport.submit(induct, barcode, attempt, submission.write().fields).as_type(Task)
+        fields = {**submission.write().fields, **({"placed": True} if placed else {})}
+        return self.transport.submit(induct, barcode, attempt, fields).as_type(Task)
 
     def submit_many(self, submissions: Iterable[Submission]) -> list[Result]:
         """Any number, at any stations. The results are in the same order, and none is raised."""

@@ -26,6 +26,7 @@ class Hardware:
     real: Real = Real.NOTHING  # it only rises
     is_stand_in: bool = False  # a robot's vehicle
     gives_only_its_head: bool = False  # an induct station's belt, which can't present a chosen parcel
+    is_filled_by_hand: bool = False  # that belt neither lets its parcels on, nor sees whether one has come
 
     def learn(self, real: Real) -> None:
         self.real = max(self.real, real)

@@ -146,7 +146,7 @@ class HttpSender:
             cutoff = datetime.fromtimestamp(asked.cutoff or 0.0, UTC).isoformat()
             route = Redirect(asked.ejects, asked.overflow, asked.destination, asked.requires or None)
             body = {"id": asked.barcode, "cutoff": cutoff, "attempt": asked.attempt, **_fields_of(route)}
-            return "POST", "/v1/tasks", body | {"scanned_at": scanned_at}
+            return "POST", "/v1/tasks", body | {"scanned_at": scanned_at, "placed": not request.is_in_hand}
         path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
         if request.verb == "cancel":
             return "POST", f"{path}/cancel{which}", None

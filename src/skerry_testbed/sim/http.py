@@ -76,8 +76,10 @@ def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> 
     elif arrival is None:
         station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
-        scanned_at = START_UNIX_S + arrival.at_s
-        station.requests.submit(arrival.task_request(START_UNIX_S), now, reply, stamp, scanned_at=scanned_at)
+        task_request, scanned_at = arrival.task_request(START_UNIX_S), START_UNIX_S + arrival.at_s
+        station.requests.submit(
+            task_request, now, reply, stamp, scanned_at=scanned_at, placed=not request.is_in_hand
+        )
     elif request.verb == "read":
         station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt, stamp)
     elif request.route:

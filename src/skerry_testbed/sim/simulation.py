@@ -70,7 +70,8 @@ class Simulation:
             self.physics, self._network, self.timeline, self.writer, strategy, config, self._failpoints
         )
         self.client = LoadClient(self.load, self.fleet.mirrors, self.writer, config.client)
-        self.client.tend(Stands(self.fleet.hardware.world.stands, self.physics.scan, self.physics.take_off))
+        physics, stands = self.physics, self.fleet.hardware.world.stands
+        self.client.tend(Stands(stands, physics.scan, physics.take_off, physics.picks.keep_in_hand))
 
     @property
     def wire_is_split(self) -> bool:

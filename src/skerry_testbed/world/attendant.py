@@ -9,6 +9,9 @@ each *round* takes three kinds of request:
 
 If Skerry then expects a parcel that is not on the stand, the person cancels its task. A round that gets no
 answer is given up. The last request may also *slip*: it is forgotten, sent late, or sent again later.
+
+Where a stand has to refuse that, a person who needs time to put a parcel down first submits it while it is in
+their hands. After the refusal they put it down, and submit it as placed.
 """
 
 import re
@@ -38,6 +41,7 @@ class Stands:
     inducts: Collection[NodeId]
     parcels: Callable[[NodeId], Sequence[Label]]  # from the head
     take_off: Callable[[NodeId, str, float], None]
+    keep_in_hand: Callable[[NodeId, str, float], None] = lambda induct, barcode, until_s: None
 
 
 class Attendant:
@@ -70,6 +74,17 @@ class Attendant:
             self._on_looked_up(request, answer, now)
         else:
             self._come_back(request.induct, now)
+
+    def submits_again(self, request: Request, answer: TaskResponse | None, now: float) -> bool:
+        """Takes the answer to a submission whose parcel is still in the person's hands."""
+        assert request.arrival
+        put_down_at = now + self._spec.put_s
+        if answer and answer.code in (StatusCode.SAVED, StatusCode.OK):
+            self._stands.keep_in_hand(request.induct, request.arrival.barcode, put_down_at)
+        elif answer and answer.code is StatusCode.INVALID and answer.detail.startswith("placed:"):
+            self._plan(put_down_at, replace(request, is_in_hand=False))
+            return True
+        return False
 
     def _look_up_the_head(self, request: Request, now: float) -> None:
         if head := self._head(request.induct):

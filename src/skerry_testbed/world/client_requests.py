@@ -16,6 +16,7 @@ class Request(Struct, frozen=True):
     induct: NodeId  # the station whose task it is, or which is to be retired
     arrival: Arrival | None = None  # None for "retire", "drain" and an attendant's requests
     last: bool = False
+    is_in_hand: bool = False  # for "submit": the person has yet to put the parcel on its stand
     route: Redirect | None = None  # for "redirect"
     stamp: str = NO_STAMP
     stale_tries: int = 0

@@ -20,7 +20,7 @@ def declare_hardware(context: NodeContext, scenario: Scenario) -> None:
     if scenario.stand and kind_of(context.me) is Kind.ROBOT:
         context.hardware.learn(Real.VEHICLES)
     elif scenario.stand and kind_of(context.me) is Kind.INDUCT:
-        context.hardware.gives_only_its_head = True
+        context.hardware.gives_only_its_head = context.hardware.is_filled_by_hand = True
 
 
 class EmulatedChassis:

@@ -14,7 +14,7 @@ from msgspec import Struct
 from skerry.model.node_names import NodeId
 from skerry.model.orders import Order
 from skerry.model.ports import Label, VehicleRoute, VehicleState
-from skerry.model.task_id import barcode_of
+from skerry.model.task_id import BARCODE_CHARS, barcode_of
 from skerry.transfer.hardware import Aim, Lift, Pose, Sensed
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physics import Physics
@@ -26,6 +26,7 @@ class Sensors(NamedTuple):
 
     load: bool = True  # a vehicle's: whether anything is on each of its positions
     load_name: bool = True  # the barcode of that load
+    is_a_reader: bool = False  # and its robot's file declares that
     label: bool = True  # its label
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
@@ -56,7 +57,7 @@ def sensors_with_stands(fleet_setup: FleetSetup) -> dict[NodeId, Sensors]:
     rng = fleet_setup.scenario.rng("vehicles' sensors")
     for robot in fleet_setup.robots:
         load, reads = rng.random() < spec.load_sensor_share, rng.random() < spec.reader_share
-        sensors[robot] = Sensors(load, load_name=reads, label=False)
+        sensors[robot] = Sensors(load, load_name=reads, is_a_reader=load and reads, label=False)
     return sensors
 
 
@@ -192,6 +193,7 @@ class Hardware:
             load_id=sensed[0].load_id,
             last_lift=physics.lifts.latest(robot),
             finished_picks=None if sensors.load else physics.lifts.finished_picks(robot),
+            barcode_chars=BARCODE_CHARS if sensors.is_a_reader else 0,
             label=sensed[0].label,
             to_go_m=state.to_go_m if is_routed else None,
             to_go_s=state.to_go_s if is_routed else None,

@@ -106,7 +106,7 @@ class LoadClient:
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         self._attendant: Attendant | None = None
         for arrival in load.arrivals:
-            self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+            self._plan_submission(arrival)
 
     @property
     def next_s(self) -> float:
@@ -176,7 +176,13 @@ class LoadClient:
         """A task that is not in the load."""
         self._arrivals.append(arrival)
         self._unsettled.add(arrival.task)
-        self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
+        self._plan_submission(arrival)
+
+    def _plan_submission(self, arrival: Arrival) -> None:
+        stand = self._scenario.stand
+        is_in_hand = stand is not None and stand.put_s > 0 and not stand.has_only_readers
+        request = Request("submit", arrival.induct, arrival.induct, arrival, is_in_hand=is_in_hand)
+        self._plan(arrival.at_s, request)
 
     def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
         """Follows a task that somebody else submitted."""
@@ -307,6 +313,8 @@ class LoadClient:
     def _submitted(
         self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float, retry_after: bool
     ) -> None:
+        if self._attendant and request.is_in_hand and self._attendant.submits_again(request, answer, now):
+            return
         task = self._tasks[arrival.task]
         code = answer.code if answer else 0
         unknown = code in (0, StatusCode.UNAVAILABLE)

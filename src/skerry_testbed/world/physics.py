@@ -347,6 +347,9 @@ class Physics:
 
     def _end_pick(self, began: facts.LiftBegan, station: NodeId, now: float) -> None:
         robot, meant, is_stand = began.robot, began.lift.task, station in self.picks.stands
+        if self.picks.is_in_hand(station, meant, now):  # that is no mishap, so it excuses nothing
+            self.lifts.on_made(robot)
+            return
         label = self.picks.found(station, robot, meant)
         mishap = self.picks.mishap() if is_stand else None
         if label and not mishap:

@@ -15,6 +15,7 @@ from typing import Literal
 
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Label
+from skerry.model.task_id import barcode_of
 from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.scenario import Scenario, StandSpec
@@ -37,6 +38,7 @@ class Picks:
         self._parcels = parcels
         self._lifts = lifts
         self._goes_by_head = goes_by_head
+        self._put_down_at: dict[tuple[NodeId, str], float] = {}  # by stand and barcode
         self.stands: Container[NodeId] = ()
         self.withdraws: Callable[[NodeId], bool] = lambda induct: False
         self.presented: dict[NodeId, Container[str]] = {}
@@ -44,6 +46,13 @@ class Picks:
         self.mishap: Callable[[], Mishap | None] = lambda: None
         """Asked as each pick at a stand ends."""
         self.senses_load: Callable[[NodeId], bool] = lambda robot: True
+
+    def keep_in_hand(self, induct: NodeId, barcode: str, until_s: float) -> None:
+        """A parcel's task is saved, but the person puts it on its stand only then."""
+        self._put_down_at[induct, barcode] = until_s
+
+    def is_in_hand(self, induct: NodeId, task: str, now: float) -> bool:
+        return now < self._put_down_at.get((induct, barcode_of(task)), now)
 
     def found(self, induct: NodeId, robot: NodeId, meant: str) -> Label | None:
         """What this robot's pick takes from the station now, if it was ordered for the task `meant`."""

@@ -102,6 +102,7 @@ class StationsSpec(_Table, frozen=True):
 
 class StandSpec(_Table, frozen=True):
     tend_s: tuple[Positive, Positive] = (5, 30)
+    put_s: Amount = 0.0
     slip_share: Share = 0.0
     fail_share: Share = 0.0
     miss_share: Share = 0.0
@@ -110,6 +111,10 @@ class StandSpec(_Table, frozen=True):
     reader_share: Share = 0.0
     chute_sensors: bool = True
     barrier_share: Share = 0.0
+
+    @property
+    def has_only_readers(self) -> bool:
+        return self.load_sensor_share == self.reader_share == 1
 
 
 class ChutesSpec(_Table, frozen=True):
@@ -255,6 +260,8 @@ class Scenario(_Table, frozen=True):
             if self.traffic
             else UNSET,
             belt="fifo" if stations.belt == "fifo" else UNSET,
+            real="vehicles" if self.stand else UNSET,
+            blind_stands=True if self.stand and not self.stand.has_only_readers else UNSET,
             scanner=ScannerSettings(**asdict(sheet), top_m_s=top_m_s) if sheet else UNSET,
         )
 

@@ -65,7 +65,7 @@ class BeltQueue:
         self._loadings = loadings
         self._config = config
         self._epoch = 0
-        self.stand = BlindStand(belt, ledger, context.recorder)
+        self.stand = BlindStand(context, belt, ledger)
         self.pace = Pace()
         self._ranking = Ranking(context, ledger, config, self.pace)
         self._withholding = Withholding(chutes, BarredChutes(context))

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.net.dock import PRESENT_S
+from skerry.net.dock import PRESENT_S, Ready
 
 _TRY_BRIEFLY_S = 0.05  # while another robot is waiting
 _TRY_LONG_S = 0.9
@@ -26,6 +26,7 @@ _TRY_BLOCKED_S = 5.0
 class Waiter:
     speed_m_s: float
     heard_at: float
+    identifies: Callable[[str], bool]  # whether its vehicle can tell that task's parcel from any other
     aboard: int = 0  # parcels
     failed_at: float = -inf
 
@@ -63,12 +64,12 @@ class Berths:
         berths = self._context.equipment.berths
         self._free_at = ([-inf] * berths + self._free_at)[-berths:]
 
-    def on_ready(self, robot: NodeId, speed_m_s: float, aboard: int, now: float) -> None:
+    def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
         if waiter := self.robots.get(robot):
-            waiter.heard_at, waiter.aboard = now, aboard
+            waiter.heard_at, waiter.identifies, waiter.aboard = now, ready.identifies, ready.aboard
         else:
             self.forget_absent(now)
-            self.robots[robot] = Waiter(speed_m_s, now, aboard)
+            self.robots[robot] = Waiter(ready.speed_m_s, now, ready.identifies, ready.aboard)
 
     def on_leaving(self, robot: NodeId) -> None:
         self.robots.pop(robot, None)

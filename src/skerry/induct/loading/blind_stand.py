@@ -14,6 +14,13 @@ nothing about the parcels behind the head, so a task that has ended among those 
 
 The ledger's header keeps the stop, so it outlasts pruning, restarts and a lost disk. A stop is named by the
 last serial that it covers. So a person's word never covers a task that has ended since they looked.
+
+Nothing at the stand shows that a person has swapped two parcels. So it loads only a *reader*, which is a
+vehicle that checks the barcode of what it has picked, unless the operator has accepted that risk.
+
+A robot may pick as soon as a task is saved. If the parcel is still in a person's hands, a vehicle that is no
+reader may get it on the next pick, as another task's. So under that risk, a stand that is filled by hand
+saves a task only if its submission says that the parcel is *placed* already.
 """
 
 from math import inf
@@ -22,7 +29,8 @@ from operator import attrgetter
 from skerry.ledger.replica import Replica
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row
-from skerry.model.ports import Belt, Recorder
+from skerry.model.ports import Belt, NodeContext
+from skerry.model.real_hardware import Real
 from skerry.model.requests import StandStop
 from skerry.model.task_id import barcode_of
 
@@ -32,14 +40,31 @@ _NAMED_MAX = 8
 class BlindStand:
     """Every induct station has one, since a new plan can make a blind stand of any belt."""
 
-    def __init__(self, belt: Belt, ledger: Replica, recorder: Recorder) -> None:
+    def __init__(self, context: NodeContext, belt: Belt, ledger: Replica) -> None:
+        self._context = context
         self._belt = belt
         self._ledger = ledger
-        self._recorder = recorder
+        self._recorder = context.recorder
         self._line: list[str] | None = None  # None while the belt is no blind stand
         self._changed: set[str] = set()  # since the last review
         self.is_held = False
         """It is stopped, or waits for a delivery, as of the last review."""
+
+    @property
+    def takes_only_placed_parcels(self) -> bool:
+        is_accepted = self._context.equipment.blind_stands is True
+        return is_accepted and self._context.hardware.is_filled_by_hand and self._needs_proofs
+
+    @property
+    def needs_a_reader(self) -> bool:
+        return self._context.equipment.blind_stands is not True and self._needs_proofs
+
+    @property
+    def _needs_proofs(self) -> bool:
+        """A site at protocol level 1 goes on as it did, until its operator completes the upgrade."""
+        context = self._context
+        is_real = context.hardware.real is Real.VEHICLES
+        return is_real and context.plan_port.protocol_level > 1 and self._belt.goes_by_order()
 
     @property
     def stop(self) -> StandStop | None:

@@ -39,7 +39,7 @@ from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.shell_commands import with_command
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
-from skerry.net.dock import Dock, Grant
+from skerry.net.dock import Dock, Grant, Ready
 
 _RETRY_S = 0.01
 _IDLE_S = 30.0
@@ -47,6 +47,10 @@ _UNWATCHED_S = 3.0
 _LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to come back, is named as a fault
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
+_NO_READER = (
+    "its stand can't tell which parcel {} would get, and loads nothing. Set load_id_is_barcode if the vehicle "
+    "reads barcodes, or run `skerry plan apply --accept blind-stand`"
+)
 _OUT_OF_ORDER = "its pick may have got another parcel"
 
 
@@ -74,6 +78,7 @@ class HandoverControl:
         self._chutes = chutes
         self._counted_at = inf
         self._unseen, self._unseen_at = "", -inf
+        self._refused = NOBODY  # the last robot in a berth, if it lacks the reader that the stand needs
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -126,6 +131,8 @@ class HandoverControl:
         return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
 
     def _hold_ups(self) -> Iterator[str]:
+        if self._refused != NOBODY and self.stand.needs_a_reader:
+            yield _NO_READER.format(name_of(self._refused))
         for task, stop in self.asked_of_a_person().items():
             command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head="
             advice = "its sensors can't find a parcel: if you see it on the belt, run "
@@ -226,8 +233,9 @@ class HandoverControl:
     def withhold(self, eject: NodeId, on: bool) -> None:
         self._queue.withhold(eject, on)
 
-    def on_ready(self, robot: NodeId, speed_m_s: float, aboard: int, now: float) -> None:
-        self._berths.on_ready(robot, speed_m_s, aboard, now)
+    def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
+        self._berths.on_ready(robot, ready, now)
+        self._refused = robot if self._pairing.lacks_a_reader(robot, self._head.task or "") else NOBODY
 
     def sends_off(self, robot: NodeId, now: float, *, in_any_case: bool) -> bool:
         """Whether a robot that has a parcel is to leave. If so, it is given no other."""

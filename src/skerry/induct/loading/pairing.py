@@ -1,7 +1,8 @@
 """Which parcel may go to which robot in a berth. The auctioneer chooses, but only among these pairs.
 
 A robot must have all that the parcel's task requires, and on a first-in, first-out belt the parcel must be
-the head. A strategy that names any other pair is overruled, and is asked again a moment later.
+the head. At a blind stand the robot must be able to identify it (`blind_stand.py`).
+A strategy that names any other pair is overruled, and is asked again a moment later.
 While a parcel is urgent (`ranking.py`), each robot is proposed only for the first that it can take.
 A robot that has a parcel already is filled before any emptier one is given another (`filling.py`).
 """
@@ -43,9 +44,14 @@ class Pairing:
         """The auctioneer has been overruled, and is not asked again before this."""
 
     def allows(self, task: str, robot: NodeId) -> bool:
-        return self._can_leave(task) and self._context.capabilities.meets(
-            robot, self._queue.parcels[task].requires
-        )
+        if not self._can_leave(task) or self.lacks_a_reader(robot, task):
+            return False
+        return self._context.capabilities.meets(robot, self._queue.parcels[task].requires)
+
+    def lacks_a_reader(self, robot: NodeId, task: str) -> bool:
+        """Whether nothing would show that this robot in a berth has got this very parcel."""
+        waiter = self._berths.robots.get(robot)
+        return waiter is not None and not waiter.identifies(task) and self._queue.stand.needs_a_reader
 
     def has_a_parcel_for(self, robot: NodeId) -> bool:
         return any(self.allows(task, robot) for task in self._queue.parcels)

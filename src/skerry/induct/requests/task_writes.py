@@ -43,6 +43,12 @@ _UNDATED = TaskResponse(
     detail="scanned_at: required, since this station has forgotten old tasks and this may repeat one. "
     "Nothing changed. Send the time at which the parcel was scanned, and the same time in every repeat",
 )
+_NOT_PLACED = "{}\nnot placed"  # as the subject of a refusal that `placed` overcomes
+_UNPLACED = TaskResponse(
+    StatusCode.INVALID,
+    detail="placed: required at a stand, since a robot may pick as soon as the task is saved. "
+    "Nothing changed. Put the parcel at the back of the stand, and then submit it by itself, with placed",
+)
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
@@ -60,6 +66,7 @@ class TaskWrites(InheritedWrites):
         position: int | None = None,
         scanned_at: float | None = None,
         batch: SavingOrder | None = None,
+        placed: bool = False,
     ) -> None:
         """201 saved, 200 a repeat, 409 other contents, 410 a late repeat, 422, 429 full, 503 unknown.
 
@@ -85,6 +92,7 @@ class TaskWrites(InheritedWrites):
             was_refused = any(map(self.denials.may_include, subjects)) or (
                 is_undated and self.denials.may_include(_NO_DATE.format(barcode))
             )
+            was_refused |= not placed and self.denials.may_include(_NOT_PLACED.format(barcode))
             return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
@@ -108,6 +116,8 @@ class TaskWrites(InheritedWrites):
                 if may_repeat and not self._intake.sees_without_a_task(barcode):
                     note_undated(ledger, wall)
                     return _UNDATED
+                if not placed and self._intake.takes_only_placed_parcels:
+                    return _UNPLACED
             return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:
@@ -126,6 +136,7 @@ class TaskWrites(InheritedWrites):
             if refusal:
                 subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
                 subject = _NO_DATE.format(barcode) if refusal is _UNDATED else subject
+                subject = _NOT_PLACED.format(barcode) if refusal is _UNPLACED else subject
                 return once_committed(refusal, barcode, subject)
             if answer is STALE and since != stamp and not needs_stamp() and order.is_next(barcode):
                 detail = "another request for this id has overtaken it"

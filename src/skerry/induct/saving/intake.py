@@ -132,6 +132,10 @@ class Intake:
         rows = self._ledger.rows
         return any(barcode_of(seen) == barcode and seen not in rows for seen in self._handover.unlisted())
 
+    @property
+    def takes_only_placed_parcels(self) -> bool:
+        return self._handover.stand.takes_only_placed_parcels
+
     def is_in_doubt(self, task: str) -> bool:
         """Its loading has been ordered. It can't be changed now, but may come back onto the belt."""
         return task in self._handover.doubts

@@ -137,6 +137,11 @@ class NewTask(_Route):
         description="When the parcel came to this station, the same in every repeat. Always send it: a"
         " station that has forgotten old tasks answers 422 without it. It is no part of the task.",
     )
+    placed: Annotated[bool, Field(strict=True)] = Field(
+        False,
+        description="The parcel already lies at the back of its stand. If the site has accepted the risk"
+        " `blind-stand`, a stand answers 422 without it, and to any batch. It is no part of the task.",
+    )
 
     @property
     def scanned_unix_s(self) -> float | None:

@@ -99,7 +99,12 @@ async def submit_task(
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
     submit = backend.station.requests.submit
     call = partial(
-        submit, task.task_request(), stamp=stamp, position=position, scanned_at=task.scanned_unix_s
+        submit,
+        task.task_request(),
+        stamp=stamp,
+        position=position,
+        scanned_at=task.scanned_unix_s,
+        placed=task.placed,
     )
     answer = await backend.runner.ask(call)
     response.status_code = int(answer.code)
