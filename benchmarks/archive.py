@@ -23,7 +23,8 @@ from tempfile import TemporaryDirectory
 import psutil
 
 from skerry.archive.file import now_ms, time_of
-from skerry.archive.writer import DAY_MS, Batch, writing
+from skerry.archive.retention import DAY_MS
+from skerry.archive.writer import Batch, writing
 from tests.archive.records import query
 from tests.archive.scripted_hub import ScriptedHub, scripted_hub
 from tests.runtime.bench import ENV, SKERRY, eventually, skerry

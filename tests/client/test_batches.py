@@ -328,3 +328,13 @@ def test_a_flood_of_batches_waits_in_line_and_every_task_is_decided(site, hub):
         decided = Counter(chain.from_iterable(clients.map(client, range(20))))
     assert (decided[201] + decided[200], decided[429]) == (QUEUE, 2000 - QUEUE)
     assert not [detail for detail in details if "overloaded" in detail]
+
+
+def test_the_apostrophe_that_a_report_puts_before_a_barcode_is_refused(site, tmp_path):
+    """Bug 4021."""
+    (barcode,) = new_ids(1)
+    for cell in (f"'{barcode}", f'"\'{barcode}"'):
+        status, said = run_batch(site, tmp_path, "submit", f"barcode,eject\n{cell},eject-0\n")
+        assert status == 2 and "apostrophe" in said
+    status, said = run_batch(site, tmp_path, "cancel", f'barcode\n="\'{barcode}"\n')
+    assert status == 1 and "404" in said

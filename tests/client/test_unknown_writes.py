@@ -13,7 +13,7 @@ from skerry.cli import skerry
 from skerry.cli.plan_change import SiteChange
 from skerry.client import Client, Refused, Unknown, outcome_stream
 from skerry.client.outcome_stream import ledger_outcomes
-from skerry.client.search import ANY_REMOVED
+from skerry.client.transport import ANY_REMOVED
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
 from skerry.model.tasks import CAUGHT_UP, NOT_SAVED_SO_FAR, STAMP_HEADER
@@ -581,3 +581,37 @@ def test_a_station_whose_api_answers_is_refused_only_if_no_other_can_hold_a_gran
     answers["induct-1"] = httpx.Response(200, json={"phase": "serving", **other}) if other else DOWN
     with pytest.raises(error, match="induct-0 is alive"):
         hub.retire("induct-0")
+
+
+def test_a_slash_after_an_address_changes_nothing_and_a_wrong_path_denies_no_task(tmp_path, answers):
+    """Bug 4012."""
+
+    def route(request):
+        detail = "no such task" if request.url.path == "/v1/tasks/P" else "Not Found"
+        return httpx.Response(404, json={"detail": detail}, headers={STAMP_HEADER: "a stamp"})
+
+    answers["induct-0"] = route
+    for end, error, words in (
+        ("/", Refused, "no such task"),
+        ("/v1", Unknown, "check the station's address"),
+    ):
+        endpoints = {"inducts": {"induct-0": f"http://induct-0{end}"}, "token": "t"}
+        (tmp_path / "endpoints.json").write_text(json.dumps(endpoints))
+        with pytest.raises(error, match=words):
+            Client(tmp_path, patience_s=0).task("P", "induct-0")
+
+
+def test_a_call_about_every_belt_names_a_station_that_the_file_lacks(tmp_path, answers):
+    """Bug 4020."""
+
+    def answer(request):
+        if request.url.path == "/v1/station":
+            return station(
+                "induct-0", *((name, ["induct-0", "induct-1"]) for name in ("induct-0", "induct-1"))
+            )
+        is_own = request.url.params["induct"] == "induct-0"
+        return httpx.Response(200, json={"tasks": [], "next": None}) if is_own else 503
+
+    list_stations(tmp_path, 0)
+    answers["induct-0"], hub = answer, Client(tmp_path, patience_s=0)
+    assert hub.at_risk().unanswered == hub.prioritise_destination("LEEDS", 9).unanswered == ["induct-1"]

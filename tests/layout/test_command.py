@@ -11,6 +11,7 @@ from click.testing import CliRunner
 
 from skerry.cli import skerry
 from skerry.floors.floor import map_text
+from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from tests.layout.test_any_floor import SCENARIOS
 
@@ -37,7 +38,7 @@ def run(tmp_path):
 
 
 def test_it_draws_the_floor_and_names_capacities_and_bottlenecks(run):
-    output = run("--line", 5)
+    output = run("--line", 5, "--berths", 2)
     assert output.startswith("..B=====") and "#####" in output.splitlines()[4]
     # The head of the line: one cell in and one out, at 1.41 s and 0.2 s of sensing each, and half a turn.
     assert re.search(r"induct-0 +x=3, y=1 +2 +5 +1,030\n", output)
@@ -76,3 +77,12 @@ def test_it_finds_an_example_map_as_init_does(tmp_path):
     command = [sys.executable, "-m", "skerry", "layout", "bench.map"]
     ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert ran.returncode == 0 and "induct-2" in ran.stdout
+
+
+def test_the_layout_that_is_shown_by_default_has_a_default_sites_berths():
+    """Bug 4022."""
+    shown, true = (
+        CliRunner().invoke(skerry, ["layout", str(SCENARIOS / "small.map"), *options]).output
+        for options in ((), ("--berths", str(Equipment().berths)))
+    )
+    assert "induct-0" in shown and shown == true

@@ -104,11 +104,14 @@ def check_traces(judge: Judge) -> None:
 def _exception(told: Event) -> str | None:
     if told["state"] != "delivered":
         return str(told["reason"] or told["state"])
-    return "late" if 0 < _seconds(told.get("cutoff")) < _seconds(told.get("ended_at")) else None
+    return "late" if 0 < _seconds(told.get("cutoff")) < _counted_at(told) else None
 
 
-def _marks(told: Event, report: Event, if_unsure: bool) -> set[tuple[str, ...]]:
-    """Where that outcome counts in the report. A delivery with no time may have missed a cutoff."""
+def _marks(told: Event, report: Event, if_unsure: bool, *, came_again: bool = False) -> set[tuple[str, ...]]:
+    """Where that outcome counts in the report. A delivery with no time may have missed a cutoff.
+
+    So may a task that was given up, if its barcode `came_again`, since the later task may take its place.
+    """
     kind = _exception(told)
     if if_unsure and not kind and told.get("cutoff") and not told.get("ended_at"):
         kind = "maybe_late"
@@ -116,10 +119,10 @@ def _marks(told: Event, report: Event, if_unsure: bool) -> set[tuple[str, ...]]:
         return set()
     if not report["by"]:
         return {("'" + told["id"], str(told["attempt"]), told["induct"], kind)} if kind else set()
-    counts = [
-        told["state"],
-        *["missed_cutoffs"] * bool(told.get("cutoff") and kind not in (None, "cancelled")),
-    ]
+    has_missed = kind == "late"
+    if told["state"] == "undeliverable" and (if_unsure or not came_again):
+        has_missed = 0 < _seconds(told.get("cutoff")) < report["until"]
+    counts = [told["state"], *["missed_cutoffs"] * has_missed]
     line = told.get(report["by"].replace("chute", "eject")) or ""
     return {(name, count) for name in (line, "total") for count in counts}
 
@@ -138,12 +141,14 @@ def _is_certain(judge: Judge, task: Task, report: Event) -> bool:
 
 def check_reports(judge: Judge) -> None:
     """No report counts what did not happen, and one that exits with 0 leaves nothing out."""
+    uses = Counter(task.barcode for task in judge.tasks.values() if task.ends)
     for report in judge.of["report"] if judge.complete else ():
         least, most = Counter[tuple[str, ...]](), Counter[tuple[str, ...]]()
         for task in judge.tasks.values():
             most.update({mark for one in task.ends for mark in _marks(one.task, report, True)})
             if report["exit"] == 0 and _is_certain(judge, task, report):
-                least.update(_marks(task.ends[0].task, report, False))
+                came_again = uses[task.barcode] > 1
+                least.update(_marks(task.ends[0].task, report, False, came_again=came_again))
         said, t, file = _reported(report), report["t"], report["file"]
         has_gaps = any(one["gaps"] for one in judge.of["archive"] if one["file"] == file)
         ok = report["exit"] in ((0,) if report["is_due"] and not has_gaps else (0, 1))
@@ -157,7 +162,7 @@ def _check_waits(judge: Judge, report: Event) -> None:
     """Of a report that counts every outcome that any client was given."""
     ends = {(task.name, one.outcome): one.task for task in judge.tasks.values() for one in task.ends}
     waits = sorted(
-        _seconds(told["picked_up_at"]) - _seconds(told["saved_at"])
+        _seconds(told.get("loading_began_at") or told["picked_up_at"]) - _seconds(told["saved_at"])
         for told in ends.values()
         if told.get("picked_up_at") and _marks(told, report, False)
     )

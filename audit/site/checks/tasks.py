@@ -26,7 +26,7 @@ from audit.site.checks.stands import check_doubt
 from audit.site.checks.write_offs import was_sealed
 from audit.site.record import Event
 
-FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "picked_up_at", "ended_at")
+FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "loading_began_at", "picked_up_at", "ended_at")
 
 
 def check_saved(judge: Judge, task: Task) -> None:

@@ -159,6 +159,11 @@ def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
         raise BadInput(
             f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text{way_out}"
         )
+    if barcode.startswith("'") and not cell.is_formula:
+        raise BadInput(
+            f"barcode: {barcode!r}: reports and spreadsheets put an apostrophe before a barcode. Remove it, "
+            f'or write ="{barcode}" if it belongs to the barcode'
+        )
     may_be_another = action != "submit" and barcode != cell.text and is_barcode(cell.text)
     return {"barcode": barcode, _WITH_SPACES: cell.text} if may_be_another else {"barcode": barcode}
 

@@ -27,7 +27,9 @@ _AT_LEAST_0 = click.FloatRange(0, 1000)
 @click.command(context_settings={"show_default": True})
 @click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
 @click.option("--out", type=click.Path(path_type=Path), help="Write the drawing to this SVG file instead.")
-@click.option("--berths", type=click.IntRange(1, 3), default=2, help="At each induct station.")
+@click.option(
+    "--berths", type=click.IntRange(1, 3), default=Equipment().berths, help="At each induct station."
+)
 @click.option("--line", type=click.IntRange(0, 64), default=8, help="Cells of each induct station's line.")
 @click.option("--inducts", type=click.IntRange(0), default=0, help="Keep so many of the map's; 0 keeps all.")
 @click.option("--ejects", type=click.IntRange(0), default=0, help="Keep so many of the map's; 0 keeps all.")

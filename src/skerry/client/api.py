@@ -160,7 +160,7 @@ class Client:
 
     def at_risk(self, limit: int = 100, inducts: Sequence[str] | None = None) -> AtRisk:
         """The open tasks that may miss their cutoffs, or have, at every station or at those named."""
-        inducts = self.inducts if inducts is None else list(map(self.labels.name, inducts))
+        inducts = None if inducts is None else list(map(self.labels.name, inducts))
         return at_risk(self.transport, inducts, partial(self.tasks, at_risk=True), limit)
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:

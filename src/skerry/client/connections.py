@@ -202,7 +202,7 @@ class Connections:
         if induct not in self._pools:
             # Stations are on the site's own network, and a proxy has no business seeing the token.
             self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
-        return self._pools[induct], address + path
+        return self._pools[induct], address.rstrip("/") + path
 
     def _headers(self, induct: str, token: str | None = None) -> dict[str, str]:
         shown = self.token if token is None else _checked_token(token, "token")

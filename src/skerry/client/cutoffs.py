@@ -26,7 +26,9 @@ class Raised(Struct, frozen=True):
     unanswered: list[str]  # stations that may still have parcels with a lower one: repeat the call
 
 
-def at_risk(transport: Transport, inducts: Sequence[str], tasks_of: TasksOf, limit: int) -> AtRisk:
+def at_risk(transport: Transport, named: Sequence[str] | None, tasks_of: TasksOf, limit: int) -> AtRisk:
+    inducts, unknown = transport.all_inducts() if named is None else (named, [])
+
     def read(induct: str) -> list[Task] | None:
         try:
             return list(tasks_of(induct))
@@ -39,13 +41,14 @@ def at_risk(transport: Transport, inducts: Sequence[str], tasks_of: TasksOf, lim
 
     answers, now = transport.each(read, inducts), datetime.now(UTC)
     tasks = [task for some in answers.values() for task in some or ()]
-    unanswered = [induct for induct in inducts if answers[induct] is None]
+    unanswered = [induct for induct in inducts if answers[induct] is None] + unknown
     return AtRisk(heapq.nsmallest(limit, tasks, key=order), len(tasks), unanswered)
 
 
 def raise_priority(transport: Transport, tasks_of: TasksOf, priority: int) -> Raised:
     """It lowers none, and passes over a parcel that leaves its belt meanwhile."""
-    raised: dict[str, list[Task]] = {induct: [] for induct in transport.inducts}
+    inducts, unknown = transport.all_inducts()
+    raised: dict[str, list[Task]] = {induct: [] for induct in inducts}
 
     def is_done(induct: str) -> bool:
         try:
@@ -58,7 +61,8 @@ def raise_priority(transport: Transport, tasks_of: TasksOf, priority: int) -> Ra
 
     done = transport.each(is_done, list(raised))
     return Raised(
-        [task for some in raised.values() for task in some], [one for one in raised if not done[one]]
+        [task for some in raised.values() for task in some],
+        [one for one in raised if not done[one]] + unknown,
     )
 
 

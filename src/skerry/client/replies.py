@@ -134,6 +134,8 @@ class Reply(NamedTuple):
 def reply_of(answer: httpx.Response) -> Reply:
     """A station explains each error, and stamps each refusal. Nothing else can speak for it."""
     reply = Reply(answer.status_code, body := msgspec.json.decode(answer.read()))
+    if reply.status == HTTPStatus.NOT_FOUND and reply.detail == HTTPStatus.NOT_FOUND.phrase:  # not a ledger's
+        return Reply.problem(NO_ANSWER, "the server has no such route: check the station's address")
     is_explained = isinstance(body, dict) and "detail" in body
     settles_nothing = reply.unknown or reply.status in TURNED_AWAY
     if reply.ok or (is_explained and (settles_nothing or STAMP_HEADER in answer.headers)):

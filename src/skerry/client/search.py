@@ -16,11 +16,8 @@ from msgspec import Struct
 from skerry.api_schema import GoneTask, Task, TaskAndEarlier
 from skerry.client.replies import NO_ANSWER, Reply
 from skerry.client.threads import in_background
-from skerry.client.transport import BRIEF_S, HeldLedgers, Transport, task_path
+from skerry.client.transport import ANY_REMOVED, BRIEF_S, HeldLedgers, Transport, task_path
 from skerry.model.tasks import EARLIER_MAX
-
-ANY_REMOVED = "any station that was removed"
-"""Among those that are unanswered, if too few stations say which ledgers they hold."""
 
 _FEW = 8  # the reads of so many ledgers may all race at once
 _ALL_SLOW_S = 2.0

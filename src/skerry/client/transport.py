@@ -14,6 +14,7 @@ A task is changed at its station. Once that is retired, it is changed at the *he
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from datetime import datetime, timedelta
 from functools import partial
 from http import HTTPStatus
 from math import inf
@@ -41,6 +42,9 @@ from skerry.model.tasks import (
     NO_WAIT,
 )
 
+ANY_REMOVED = "any station that was removed"
+"""Among those that are unanswered, if too few stations say which ledgers they hold."""
+
 BRIEF_S = 0.3  # for a station whose answer others can do without
 _SURVEY_S = 2.0
 _BUSY_S = 1.0
@@ -55,6 +59,7 @@ class HeldLedgers(NamedTuple):
     never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
     all_answer: bool = False
     replicas: Sequence[Ledger] = ()  # as each station that answers has them
+    time: datetime | None = None  # by the middle one of their clocks, as the survey ended
 
 
 class Transport(Connections):
@@ -357,10 +362,13 @@ class Transport(Connections):
 
     def held_ledgers(self, among: Sequence[str] | None = None, timeout_s: float = _SURVEY_S) -> HeldLedgers:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
-        stations = []
-        for reply in self._survey(among, timeout_s).values():
+        stations, times = [], []
+        replies = self._survey(among, timeout_s)
+        for name, reply in replies.items():
             with suppress(Refused, Unknown):  # a gateway's own 200 is silence too
-                stations.append(reply.as_type(Station))
+                stations.append(station := reply.as_type(Station))
+                if station.time:
+                    times.append(station.time + timedelta(seconds=time.monotonic() - self._answered_at[name]))
         retired = {name for station in stations for name in station.retired}
         witnesses = [one for one in stations if one.phase in ("serving", "lost") and one.name not in retired]
         # The site may have grown since this client's file was written.
@@ -377,7 +385,17 @@ class Transport(Connections):
             never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
             all_answer=not silent,
             replicas=[ledger for station in stations for ledger in station.ledgers],
+            time=sorted(times)[len(times) // 2] if times else None,
         )
+
+    def all_inducts(self) -> tuple[list[str], list[str]]:
+        """The stations that may have tasks, even if the file is old, and a name for any unknown ones."""
+        held = self.held_ledgers(None, BRIEF_S)
+        held = held if held.are_all else self.held_ledgers()
+        inducts = dict.fromkeys([*self.inducts, *held.inducts])
+        return [one for one in inducts if one not in held.never_started], [] if held.are_all else [
+            ANY_REMOVED
+        ]
 
     def token_is_accepted(self) -> bool:
         """By no fewer stations than refuse it. Those that are cut from the wire may not know a new one."""

@@ -19,6 +19,7 @@ _KEPT_AS_TEXT = re.compile(r'\s*="((?:[^"]|"")*)"\s*')
 class WrittenCell(NamedTuple):
     text: str  # with the spaces at its ends
     is_quoted: bool
+    is_formula: bool = False  # it is written as ="007"
 
 
 class Table(NamedTuple):
@@ -68,7 +69,7 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
 
 def _as_shown(cell: WrittenCell) -> WrittenCell:
     formula = _KEPT_AS_TEXT.fullmatch(cell.text)
-    return WrittenCell(formula[1].replace('""', '"'), True) if formula else cell
+    return WrittenCell(formula[1].replace('""', '"'), True, True) if formula else cell
 
 
 def letters_of(heading: str) -> str:

@@ -12,6 +12,7 @@ from click.core import ParameterSource
 from skerry.admin.examples import or_example
 from skerry.cli.lif_options import lif_options
 from skerry.floors.lif import LifOptions
+from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry_testbed.sizing.answer import lines, plot
 from skerry_testbed.sizing.search import Search
@@ -44,7 +45,11 @@ _TRAFFIC: dict[str, dict[str, Any]] = {
 @click.option("--handling-s", default=3.0, help="Its time to load or unload a parcel.")
 @click.option("--load-positions", default=1, help="The parcels that it can carry.")
 @click.option("--battery", nargs=2, type=float, metavar="RUN_S CHARGE_S", help="The map needs chargers.")
-@click.option("--berths", default=2, help="The places at an induct station in which vehicles are loaded.")
+@click.option(
+    "--berths",
+    default=Equipment().berths,
+    help="The places at an induct station in which vehicles are loaded.",
+)
 @click.option("--cell-m", default=1.0, help="The room that a vehicle needs.")
 @lif_options
 @click.option("--parcels", default=1000, type=click.IntRange(100, 100_000), help="The fewest in each run.")
