@@ -67,6 +67,8 @@ class OrderRelay:
         self.has_news = False
         """A state or the plan has changed. Whoever acts on that resets this."""
         self.radio: Radio | None = None
+        self.on_later: Callable[[ServiceState, float], object] = lambda state, now: None
+        """A station is told of each state of a place that outranks its own."""
         self._context, self._saved = context, saved
         self._talks: dict[int, _Talk] = {}
         self._quiet_until = -inf
@@ -144,6 +146,8 @@ class OrderRelay:
             self.due = min(self.due, talk.at)
         elif not self._saved:
             self.learn(heard, now)
+        elif is_about_a_place(heard):
+            self.on_later(heard, now)
 
     def _send(self, radio: Radio, states: Sequence[ServiceState], now: float) -> None:
         self._quiet_until, random = now + _FRAME_GAP_S, self._context.random

@@ -31,6 +31,10 @@ class StationOrders:
         if cells != orders.paused_cells:  # `BarredChutes` works anew for each new set
             orders.paused_cells = cells
 
+    def is_paused_here(self) -> bool:
+        orders, floor, me = self._context.orders, self._context.floor, self._context.me
+        return orders.fleet_is_paused or (floor.has(me) and floor.cell_of(me) in orders.paused_cells)
+
     def pauses(self) -> dict[str, ServiceState]:
         """Those in force, by the place's name. The fleet's has none."""
         return {name: state for name, state in self.place_states().items() if is_in_force(state)}

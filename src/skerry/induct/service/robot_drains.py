@@ -21,6 +21,11 @@ much as the answer to that read, so the read is made only if too few of those ha
 
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
+
+The fleet has to be paused and resumed whenever it works, which it may do with half of the stations. So the
+settling of a place's state waits only a moment for a quorum, and then makes do with half. A pause that the
+robots ignore for a lost resume is written again above that (`pause_versions.py`). A resume never is, since
+only an operator may set the fleet going.
 """
 
 from collections.abc import Callable, Iterator
@@ -28,17 +33,19 @@ from itertools import count
 from math import inf
 
 from skerry.induct.pending_requests import PendingRequests, Steps
+from skerry.induct.service.pause_versions import PauseVersions
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.cell import Cell
-from skerry.model.ledger_rows import NO_SPOT, ServiceMode, ServiceState
+from skerry.model.ledger_rows import FIRST_PLACE, NO_SPOT, ServiceMode, ServiceState, Subject
 from skerry.model.node_names import NodeId
 from skerry.model.roll_call import RollCall
 from skerry.net.dock import REPEAT_S, Ready
 from skerry.net.wire.messages import ShareServiceState, Wire
 
 ASK_AGAIN_S = 0.2
+_QUORUM_ANSWERS_S = 0.3
 
 _States = tuple[ServiceState, ...]
 
@@ -60,7 +67,10 @@ class RobotDrains:
         registry: ServiceRegistry,
         ledgers: LocalReplicas,
         pending: PendingRequests,
+        write_s: float,
     ) -> None:
+        """No write lasts longer than `write_s`."""
+        self._write_s = write_s
         self._me = me
         self._wire = wire
         self._registry = registry
@@ -71,6 +81,7 @@ class RobotDrains:
         self._clock_ahead_s: dict[NodeId, float] = {}  # by at least so much, as of each voter's last reply
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
+        self._pause_versions = PauseVersions(write_s)
         self._catching_up = self.read(me)
         self.has_caught_up = False
 
@@ -100,7 +111,9 @@ class RobotDrains:
     def write(self, robot: NodeId, drained: bool, until: float, spot: Cell = NO_SPOT) -> Iterator[None]:
         """The state has to be settled first. If another write gets in between the posts, this never ends."""
         service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
-        posted = self._registry.about(robot).followed_by(service, self._me, spot)
+        own = self._registry.about(robot)
+        skipped = self._pause_versions.rounds_to_skip(own, is_pause=drained)
+        posted = own.followed_by(service, self._me, spot, skipped)
         yield from self._offer(posted, until)
         yield from self.settle(robot)
         while self._registry.about(robot) != posted:
@@ -133,6 +146,18 @@ class RobotDrains:
             self._checked_at[robot] = now
             self._pending.start(overrule(), now + REPEAT_S)
 
+    def on_later_order(self, heard: ServiceState, now: float) -> None:
+        """The radio has a state of a place that outranks this station's."""
+
+        def pause_again() -> Steps:
+            yield from self._share((own.node,), quorum_size)  # or the others may have that resume
+            if self._registry.about(own.node) == own:
+                yield from self.write(own.node, True, now + self._write_s)
+
+        own = self._registry.about(heard.node)
+        if self._pause_versions.is_overdue(own, heard, now) and own.service is ServiceMode.DRAINED:
+            self._pending.start(pause_again(), now + self._write_s)
+
     def on_share(self, sender: NodeId, message: ShareServiceState) -> None:
         registry, nodes = self._registry, [state.node for state in message.states]
         if not message.is_reply and message.at and self._wire.now >= message.at:
@@ -151,7 +176,17 @@ class RobotDrains:
             )
 
     def settle(self, robot: NodeId) -> Iterator[None]:
-        return self._share((robot,), quorum_size)
+        return self._settle_place(robot) if robot >= FIRST_PLACE else self._share((robot,), quorum_size)
+
+    def _settle_place(self, place: Subject) -> Iterator[None]:
+        patient_until = self._wire.now + _QUORUM_ANSWERS_S
+
+        def needed(stations: int) -> int:
+            return quorum_size(stations) if self._wire.now < patient_until else (stations + 1) // 2
+
+        yield from self._share((place,), needed)
+        unsettled = self._pause_versions.unsettled
+        (unsettled.discard if self._wire.now < patient_until else unsettled.add)(place)
 
     def read(self, *nodes: NodeId) -> Iterator[None]:
         """When it ends, this station knows every state that was settled before it began."""
