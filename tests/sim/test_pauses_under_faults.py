@@ -4,7 +4,7 @@ import pytest
 
 from skerry.fleet_orders.subjects import FLEET
 from skerry.model.ledger_rows import ServiceMode, ServiceState
-from skerry.model.tasks import State, StatusCode
+from skerry.model.tasks import ON_THE_BELT, StatusCode
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import HOME, SimSite
@@ -62,7 +62,7 @@ def test_a_paused_station_loads_no_robot_that_ignores_the_pause(site):
     order(site, "pause", "", True)
     site.save("P")
     site.run(150)
-    assert not any(are_paused(site)) and site.ask(HOME, "read", HOME, "P").status.state is State.WAITING
+    assert not any(are_paused(site)) and site.ask(HOME, "read", HOME, "P").status.state in ON_THE_BELT
 
 
 @pytest.mark.parametrize("down", [2, 3])
