@@ -18,6 +18,7 @@ from msgspec import UNSET, convert, to_builtins
 
 from skerry.admin.examples import EXAMPLES
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
+from skerry.admin.plain_http import PLAIN_HTTP, why_tokens_leak
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_floor import FloorFile, new_floor_file, site_floor, with_only_stations
@@ -126,6 +127,10 @@ def write_nodes(
         node: {**_node_table(node, new.at, new.location, ports), **new.listing} for node, new in nodes.items()
     }
     schemes = {name_of(node): "https" if "tls" in new.own else "http" for node, new in nodes.items()}
+    urls = {name_of(n): f"{schemes[name_of(n)]}://{t['http']}" for n, t in tables.items() if "http" in t}
+    if PLAIN_HTTP not in accepted and (why := why_tokens_leak(urls)):
+        remedy = "give each a row with tls.certificate and tls.private_key in an inventory"
+        raise BadInput(f"{why}: {remedy}, or say `--accept {PLAIN_HTTP}`")
     with _whole_or_absent(out):
         folder = _write_head(out, file, channel, _equipment(nodes, belt, steers_round), schemes)
         _append_nodes(folder, tables)
@@ -177,11 +182,12 @@ def _write_head(
     out: Path, file: FloorFile, channel: str, equipment: Mapping[str, object], schemes: Mapping[str, str]
 ) -> SiteFolder:
     """The secrets, the floor, and a `site.toml` that has no nodes yet. `save` makes URLs of the `schemes`."""
-    folder, token = SiteFolder(out), secrets.token_urlsafe(32)
+    folder, token, for_clients = SiteFolder(out), secrets.token_urlsafe(32), secrets.token_urlsafe(32)
+    tokens = {"operator": ApiToken.of(token, Role.OPERATE), "clients": ApiToken.of(for_clients, Role.SUBMIT)}
     for path, secret in (
         (folder.key_file, secrets.token_hex(32)),
         (folder.token_file, token),
-        (folder.endpoints_file, json.dumps({"inducts": schemes, "token": token})),
+        (folder.endpoints_file, json.dumps({"inducts": schemes, "token": for_clients})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
     write_file(out / str(file.table["map"]), file.data)
@@ -193,7 +199,7 @@ def _write_head(
         "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
         "induct": {"queue": 16},
         **({"equipment": equipment} if equipment else {}),
-        "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
+        "tokens": to_builtins(tokens),
     }
     write_toml(folder.draft_file, head)
     return folder

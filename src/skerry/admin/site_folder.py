@@ -8,7 +8,7 @@ NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
 growth.done             the plan's version at the last growth that was seen to be done (`growth.py`)
-endpoints.json          where clients find the induct stations and the mirrors, and the nodes' labels
+endpoints.json          for clients: the stations' addresses, the nodes' labels, and a token that may submit
 prometheus-targets.json the same stations for Prometheus, whose settings are prometheus.yml and alerts.yml
 """
 
@@ -34,7 +34,7 @@ from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.formats import FORMAT
 from skerry.model.node_labels import NO_LABELS, NodeLabels, check_label, could_be_label
-from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
+from skerry.model.node_names import Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
@@ -185,20 +185,27 @@ class SiteFolder:
         with as_bad_input(f"{self.draft_file}: can't read it", OSError, briefly=True):
             return self.draft_file.read_bytes().removeprefix(BOM_UTF8) if self.draft_file.exists() else b""
 
-    def _endpoints_for(self, signed: SignedPlan) -> bytes:
+    def urls_for(self, plan: SitePlan) -> dict[str, str]:
         """Each station keeps its scheme. A new one gets https if any has it, so that no token goes bare."""
+        _, schemes = self._read_endpoints()
+        default = "https" if "https" in schemes.values() else "http"
+        addresses = {name_of(node): member.http for node, member in plan.existing(Kind.INDUCT).items()}
+        return {name: f"{schemes.get(name, default)}://{address}" for name, address in addresses.items()}
+
+    def _read_endpoints(self) -> tuple[dict[str, Any], dict[str, str]]:
+        """All but the stations, and each station's scheme."""
         try:
             endpoints = json.loads(self.endpoints_file.read_bytes())
-            urls = endpoints["inducts"] | endpoints.pop("mirrors", {})
-            schemes = {name: url.partition(":")[0].lower() for name, url in urls.items()}
+            urls, endpoints["inducts"] = endpoints["inducts"] | endpoints.pop("mirrors", {}), {}
+            return endpoints, {name: url.partition(":")[0].lower() for name, url in urls.items()}
         except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
             expected = "the file that `skerry init` wrote"
             raise BadInput(f"{self.endpoints_file}: expected {expected}: {error}") from None
-        default = "https" if "https" in schemes.values() else "http"
-        endpoints["inducts"] = {}
-        for node, own in signed.plan.existing(Kind.INDUCT).items():
-            url = f"{schemes.get(name_of(node), default)}://{own.http}"
-            endpoints.setdefault(f"{prefix_of(node)}s", {})[name_of(node)] = url
+
+    def _endpoints_for(self, signed: SignedPlan) -> bytes:
+        endpoints, _ = self._read_endpoints()
+        for name, url in self.urls_for(signed.plan).items():
+            endpoints.setdefault(f"{prefix_of(id_of(name))}s", {})[name] = url
         labels = {"labels": signed.plan.labels.current, "former_labels": signed.plan.labels.former}
         endpoints = {key: value for key, value in (endpoints | labels).items() if value or key not in labels}
         return json.dumps(endpoints, indent=2).encode()

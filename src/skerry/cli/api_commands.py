@@ -2,7 +2,7 @@
 
 Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 5xx): repeat the command.
 `status` also exits with 1 if it lists a problem, and `drain` with 3 while a chute's drain is pending.
-The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
+The token is SKERRY_TOKEN, or else api.token in the site's own folder, or else that of endpoints.json.
 """
 
 import functools

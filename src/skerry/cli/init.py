@@ -12,6 +12,7 @@ from skerry.admin.examples import or_example
 from skerry.admin.inventory import read_inventory
 from skerry.admin.locations import Location, check_zone, nodes_by_host
 from skerry.admin.new_site import write_nodes, write_site
+from skerry.admin.plain_http import PLAIN_HTTP
 from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_floor import new_floor_file
@@ -64,7 +65,10 @@ def _location(option: str) -> Location:
 )
 @click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
 @click.option(
-    "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
+    "--accept",
+    multiple=True,
+    type=click.Choice([SINGLE_COPY, PLAIN_HTTP]),
+    help="Accept one risk, as a refusal named it.",
 )
 @click.option(
     "--belt",

@@ -1,6 +1,7 @@
 """This computer's share of a site, as `skerry up SITE` runs it."""
 
 import os
+import secrets
 import shlex
 import socket
 import time
@@ -42,13 +43,14 @@ class LocalSite:
         self._hosts = {host_meant(self._signed.plan, host) for host in hosts}
         stop_s = self._signed.plan.settings.handling_s + _STOP_BEYOND_A_LIFT_S
         self._supervisor = Supervisor(folder.path / "logs", self._say, stop_s)
+        self._token, self._view_key = os.environ.get("SKERRY_TOKEN"), secrets.token_urlsafe()
         self._explain_at = inf  # why a station is not ready
 
     def run(self, console_at: tuple[str, int | None] | None) -> None:
         nodes, supervisor = self._checked_nodes(), self._supervisor
         has_token = self._folder.endpoints_file.exists()
-        transport = Transport(self._folder.endpoints_file, self._ca) if has_token else None
-        listener = _listen(*console_at) if console_at and has_token else None
+        transport = Transport(self._folder.endpoints_file, self._ca, token=self._token) if has_token else None
+        listener = _listen(*console_at, self._view_key) if console_at and has_token else None
         import_module("skerry.runtime.induct_process")  # once, and not in each station
         with supervisor:
             self._start(nodes)
@@ -110,7 +112,7 @@ class LocalSite:
                     self._start(absent)
 
     def _serve_console(self, listener: socket.socket) -> None:
-        run(site_application(self._folder.path, self._ca, os.environ.get("SKERRY_TOKEN")), listener)
+        run(site_application(self._folder.path, self._ca, self._token, self._view_key), listener)
 
     def _announce_if_ready(self, transport: Transport) -> bool:
         """Only this computer's induct stations are asked."""
@@ -142,8 +144,8 @@ def _first_submission(plan: SitePlan, site: Path, induct: str) -> str:
     )
 
 
-def _listen(address: str, port: int | None) -> socket.socket:
+def _listen(address: str, port: int | None, view_key: str) -> socket.socket:
     if port is None:
         with suppress(BadInput):
-            return listen_and_announce("Console", address, CONSOLE_PORT)
-    return listen_and_announce("Console", address, port or 0)
+            return listen_and_announce("Console", address, CONSOLE_PORT, view_key)
+    return listen_and_announce("Console", address, port or 0, view_key)

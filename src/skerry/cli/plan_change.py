@@ -37,6 +37,7 @@ from skerry.admin.plan_review import (
     Review,
     objections_to_completing,
     objections_to_losing_places,
+    objections_to_plain_http,
     objections_to_size,
     review,
 )
@@ -136,7 +137,7 @@ class SiteChange:
     accepted: Sequence[str] = ()
     has_begun: bool = field(default=False, init=False)  # the stations may have been asked to change something
     _own_draft_id: str = field(default="", init=False)  # the site's plan may already have later edits
-    _token: str | None = field(default_factory=lambda: os.environ.get("SKERRY_TOKEN"), init=False, repr=False)
+    token: str | None = field(default_factory=lambda: os.environ.get("SKERRY_TOKEN"), init=False, repr=False)
     _why_unread: dict[str, str] = field(default_factory=dict, init=False)  # by station, from `_stations`
 
     @cached_property
@@ -229,8 +230,8 @@ class SiteChange:
             click.echo(f"{path} now has the new address as its radio_interface. Give it to that machine.")
         self.folder.save(signed, edited_from or self._own_draft_id)
         for renewal in renewed.values():
-            if self._token and token_hash(self._token.encode()) == renewal.old_hash:
-                self._token = renewal.secret
+            if self.token and token_hash(self.token.encode()) == renewal.old_hash:
+                self.token = renewal.secret
                 vars(self).pop("_transport", None)
         if renewed:
             click.echo(
@@ -313,7 +314,7 @@ class SiteChange:
     def _transport(self) -> "Transport":
         from skerry.client.transport import Transport
 
-        return Transport(self.folder.endpoints_file, self.ca, self.patience_s, self._token)
+        return Transport(self.folder.endpoints_file, self.ca, self.patience_s, self.token)
 
     def _review(self, draft: Draft) -> Review:
         """A change of the radio's key joins no plan that is set aside, so none can hold up a revocation.
@@ -339,9 +340,11 @@ class SiteChange:
         def reviewed(draft: Draft) -> Review:
             with blaming(self.folder.draft_file):
                 found = review(draft, self._rollout, self._find_task, accepted, new_site=new_site)
-            if new_site or found.proposed is None:
+            if found.proposed is None:
                 return found
-            more = objections_to_losing_places(self.running.plan, found.proposed, self._paused, accepted)
+            old, new = self.running.plan, found.proposed
+            more = objections_to_plain_http(self.folder.urls_for(old), self.folder.urls_for(new), accepted)
+            more += [] if new_site else objections_to_losing_places(old, new, self._paused, accepted)
             return found._replace(objections=[*found.objections, *more])
 
         if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
@@ -408,7 +411,7 @@ class SiteChange:
                 query = urlencode({"induct": induct, "open": "true", "after": after, **only})
                 reply = self._transport.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
                 if reply.status == HTTPStatus.UNAUTHORIZED:
-                    source = "SKERRY_TOKEN" if self._token else self.folder.endpoints_file
+                    source = "SKERRY_TOKEN" if self.token else self.folder.path
                     raise BadInput(f"the stations refuse the token in {source}, so no task can be read")
                 if reply.has_failed_tls:
                     raise BadInput(f"the tasks of {induct} can't be read: {reply.detail}")

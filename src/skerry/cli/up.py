@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from skerry.cli import plugged_in
-from skerry.cli.site_options import ca_option
+from skerry.cli.site_options import ca_option, plain_http_option
 from skerry.model.errors import BadInput
 
 
@@ -31,8 +31,9 @@ class _SiteOrScenario(click.Command):
     "--port", type=click.IntRange(0, 65535), help="The console's. Default: 7380, or any that is free."
 )
 @ca_option
+@plain_http_option
 def up(
-    site: Path, host: tuple[str, ...], console: bool, listen: str, port: int | None, ca: Path | None
+    site: Path, host: tuple[str, ...], console: bool, listen: str, port: int | None, ca: Path | None, accept: str | None
 ) -> None:
     """Start a site's nodes on this computer and its console, or a scenario's fleet, until interrupted.
 
@@ -43,10 +44,13 @@ def up(
     """
     # A scenario's nodes are forked from this process too, and have no use for these.
     from skerry.admin.site_folder import SiteFolder
+    from skerry.cli.console import check_listening
     from skerry.cli.local_site import LocalSite
 
     if not (folder := SiteFolder(site)).plan_file.is_file() or site.suffix == ".toml":
         raise BadInput(
             f"{site}: expected a site's folder, which has a site.plan, or a scenario and --out DIR"
         )
+    if console:
+        check_listening(listen, accept)
     LocalSite(folder, host, ca).run((listen, port) if console else None)

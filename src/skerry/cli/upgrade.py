@@ -57,10 +57,11 @@ def upgrade(change: SiteChange, nodes: Sequence[str], yes: bool, as_json: bool) 
 
 def _survey(change: SiteChange, named: Sequence[NodeId] = ()) -> Progress:
     try:
-        with Client(change.folder.endpoints_file, change.ca) as client:
+        with Client(change.folder.endpoints_file, change.ca, token=change.token) as client:
             status = client.status(wait=False)
     except Refused as refusal:
-        raise BadInput(f"{change.folder.endpoints_file}: the stations refuse its token: {refusal}") from None
+        source = "SKERRY_TOKEN" if change.token else change.folder.path
+        raise BadInput(f"the stations refuse the token in {source}: {refusal}") from None
     found = progress_of(change.running.plan, change.stamps, status, change.accepted, named)
     if not status.ejects:  # which any station's answer would have listed
         why = (

@@ -23,6 +23,7 @@ from skerry.client.replies import (
     reply_of,
 )
 from skerry.client.threads import side_by_side
+from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_labels import NodeLabels
 from skerry.model.tasks import (
@@ -40,6 +41,7 @@ ATTEMPT_S = 5.0
 STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _MOST_MB = 4
+_MOST_DRAFT_MB = 64
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 
@@ -217,7 +219,17 @@ class Connections:
         if not endpoints.inducts:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")
-        return endpoints
+        return msgspec.structs.replace(endpoints, token=_operators_token(self._path) or endpoints.token)
+
+
+def _operators_token(endpoints: Path) -> str:
+    """Only the site's own folder has it. A token that `site.toml` no longer lists has been replaced."""
+    with suppress(BadInput):
+        if endpoints.name == "endpoints.json" and (path := endpoints.with_name("api.token")).is_file():
+            token = _checked_token(read_text(path, _MOST_MB).strip(), str(path))
+            if token_hash(token.encode()) in read_text(endpoints.with_name("site.toml"), _MOST_DRAFT_MB):
+                return token
+    return ""
 
 
 def refusal_to_send(fields: Mapping[str, object]) -> Reply | None:

@@ -1,21 +1,22 @@
 """Who may look at a site's console, and the operator's commands.
 
 The console's own token is used only to read. A command goes to the stations with the visitor's token, and
-they decide whether it is strong enough. To look, a visitor needs any token that the stations accept, unless
-the browser is on the console's own machine.
+they decide whether it is strong enough. To look, a visitor needs any token that the stations accept, or the
+*view key* in the address that the console has printed. That key is made at each start, and allows nothing
+else. Where a request comes from counts for nothing, since a proxy on this machine passes on anybody's.
 
 The console passes the station's stamp to the page and back, and never repeats a command itself. So a command
 that was held up on either side of it is a late copy to the station (see `induct.requests.request_stamps`).
 """
 
 import asyncio
+import hmac
 import time
 from functools import partial
-from ipaddress import ip_address
 from math import inf
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import urlencode
 
 import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
@@ -37,6 +38,7 @@ from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
 _TRUST_S = 60.0  # while no station answers, a token that was let in is asked about only this often
 _TOKENS_KEPT = 256
+_VIEW_KEY_HEADER = "Skerry-View-Key"
 
 
 class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=True):
@@ -82,7 +84,7 @@ _Command = _Drain | _Pause | _Send | _NameHead | _Cancel | _Redirect | _Prioriti
 
 
 def site_application(
-    site: Path, ca_file: Path | None, token: str | None, archive: Path | None = None
+    site: Path, ca_file: Path | None, token: str | None, view_key: str, archive: Path | None = None
 ) -> FastAPI:
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
@@ -93,7 +95,7 @@ def site_application(
     if view.poller.floor is None and view.poller.refusal is not None:
         source = "SKERRY_TOKEN" if token else f"{site}: token"
         raise BadInput(f"{source}: the stations refuse it: {view.poller.refusal}")
-    visitors = _Visitors(site, ca_file, client, view)
+    visitors = _Visitors(site, ca_file, client, view, view_key)
 
     async def on_belts(destination: str) -> Response:
         return as_json(await view.on_belts(destination))
@@ -108,19 +110,20 @@ def site_application(
 class _Visitors:
     """Checks each visitor's token, and carries out commands with it."""
 
-    def __init__(self, site: Path, ca_file: Path | None, client: Client, view: SiteView) -> None:
+    def __init__(self, site: Path, ca_file: Path | None, client: Client, view: SiteView, view_key: str) -> None:
         self._site = site
         self._ca_file = ca_file
         self._transport = client.transport
-        self._view = view
+        self._view, self._view_key = view, view_key.encode()
         self._unanswered_at = {client.transport.token: -inf}
         """The tokens that get in while no station answers, and when each was last asked about in vain."""
         self._strangers_turn = asyncio.Lock()
 
     async def admit(self, request: Request) -> None:
         if request.scope["path"].startswith("/api/"):
-            if not _is_local(request) and not await self._may_look(_token_of(request)):
-                raise HTTPException(401, "enter one of the site's tokens")
+            has_key = hmac.compare_digest(request.headers.get(_VIEW_KEY_HEADER, "").encode(), self._view_key)
+            if not has_key and not await self._may_look(_token_of(request)):
+                raise HTTPException(401, "enter one of the site's tokens, or open the printed address")
             note_token(request.scope)
 
     async def command(self, request: Request) -> Response:
@@ -219,15 +222,3 @@ class _Visitors:
 
 def _token_of(request: Request) -> str:
     return request.headers.get("Authorization", "").removeprefix("Bearer").strip()
-
-
-def _is_local(request: Request) -> bool:
-    """The Host header counts too, or a web page could reach the console by pointing its name at loopback."""
-    forwarded = "Forwarded" in request.headers or "X-Forwarded-For" in request.headers
-    try:
-        host = urlsplit(f"//{request.headers.get('Host', '')}").hostname
-        is_ours = host == "localhost" or ip_address(host or "").is_loopback
-        visitor = request.client.host if request.client else ""
-        return is_ours and not forwarded and ip_address(visitor).is_loopback
-    except ValueError:
-        return False

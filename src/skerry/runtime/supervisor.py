@@ -92,7 +92,8 @@ class Supervisor:
 
     def wait(self, for_s: float) -> bool:
         """Then sees to the processes that have ended. False if it is time to stop."""
-        if signal.sigtimedwait(self._stops, for_s):
+        # A wait that a suspension has carried past its end may return a record that names no signal.
+        if (signalled := signal.sigtimedwait(self._stops, for_s)) and signalled.si_signo in self._stops:
             return False
         for name, status in self._reap():
             if status == _REFUSED:

@@ -46,6 +46,7 @@ export async function ask(path, query = {}, { stamp, ...options } = {}) {
   const given = Object.entries(query).filter(([, value]) => value != null);
   const token = $("token").value.replace(/[^!-~]/g, "");
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  if (sessionStorage.view) headers["Skerry-View-Key"] = sessionStorage.view;
   if (stamp) headers[STAMP] = stamp;
   const answer = await fetch(`api/${path}?${new URLSearchParams(given)}`, {
     headers,
@@ -58,14 +59,20 @@ export async function ask(path, query = {}, { stamp, ...options } = {}) {
   throw Object.assign(new Error((await answer.json()).detail), { status: answer.status, stamp: answer.headers.get(STAMP) });
 }
 
-/** The token comes from its field, or from the link that a command printed (#token=...). The tab keeps it. */
-export function keepToken() {
-  const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (linked) {
-    sessionStorage.token = linked;
+/** The link that a command printed has a token or a view key (#token=... or #view=...). The tab keeps them. */
+function readLink() {
+  const linked = new URLSearchParams(location.hash.slice(1));
+  for (const name of ["token", "view"].filter((name) => linked.get(name))) {
+    sessionStorage[name] = linked.get(name).replace(/[^!-~]/g, "");
     history.replaceState(null, "", location.pathname);
   }
   $("token").value = sessionStorage.token ?? "";
+}
+
+/** The token comes from the link, or from its field. */
+export function keepToken() {
+  readLink();
+  addEventListener("hashchange", readLink); // a console that has restarted prints another key
   $("token").addEventListener("input", () => (sessionStorage.token = $("token").value));
 }
 
