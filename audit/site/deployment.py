@@ -165,6 +165,7 @@ class Site:
         elif inducts == 1 and not release:
             self.command(*init[len(SKERRY) :], promise="O22", expect=[1, 2], undone="single-copy")
             init += ["--accept", "single-copy"]
+        init += ["--accept", "plain-http"] * (bool(mirrors) and not release)
         subprocess.run(init, check=True, capture_output=True, env=self._env())
         for node in self.nodes():
             self.give_address(node)
@@ -189,11 +190,13 @@ class Site:
         self.edit("handling_s = 3.0", "handling_s = 1.0")
         if equipment := "steers_round = true\n" if vehicles and steers_round else data_sheet:
             self.edit(r"\[robot\]", f"[equipment]\n{equipment}\n[robot]")
+        if "[equipment.scanner]" in data_sheet:
+            self.edit(r"\[radio\]\n", "[radio]\neject_radios = false\n")
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
         self.mirror_urls: dict[str, str] = {}
-        if self.apply("--accept", "site-stopped", change="setup")[0]:
+        if self.apply("--accept", "site-stopped", "--accept", "plain-http", change="setup")[0]:
             raise SetupFailed("the first plan was refused")
         record.add(
             "site",

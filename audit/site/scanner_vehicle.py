@@ -14,11 +14,22 @@ from audit.site.hall import Hall
 from audit.site.vehicle import Message, Sensor, Vehicle
 
 _ACCEL_M_S2, _QUARTER_TURN_S = 2.0, 0.5
-DATA_SHEET = f"accel_m_s2 = {_ACCEL_M_S2}\nturn_s = {_QUARTER_TURN_S}\n"
-
-# These are the defaults of `[equipment.scanner]`.
 _BRAKE_M_S2, _RESPONSE_S, _RESTART_S, _ORDER_S, _TOP_M_S = 3.0, 0.1, 2.0, (0.1, 0.3), 1.5
 _SIDE_M, _FRONT_M, _BACK_M, _ERROR_M = 0.1, 0.25, 0.03, 0.02
+DATA_SHEET = f"""\
+accel_m_s2 = {_ACCEL_M_S2}
+turn_s = {_QUARTER_TURN_S}
+
+[equipment.scanner]
+body_m = {BODY_M}
+side_m = {_SIDE_M}
+front_m = {_FRONT_M}
+response_s = {_RESPONSE_S}
+brake_m_s2 = {_BRAKE_M_S2}
+warning_field = false
+order_s = {list(_ORDER_S)}
+position_error_m = {_ERROR_M}
+"""
 
 _CIRCLE_M = BODY_M * (math.sqrt(0.5) + 0.02)
 _STEP_S, _STEPS_A_FRAME = 0.02, 5

@@ -36,16 +36,17 @@ def as_in_a_snapshot(source, target):
 
 def secrets_in(folder):
     endpoints = json.loads(folder.endpoints_file.read_text())
-    assert endpoints["token"] == folder.token_file.read_text().strip()
     new = json.loads(folder.new_tokens_file.read_text()) if folder.new_tokens_file.exists() else {}
-    return {"operator": endpoints["token"]} | new
+    own = {"operator": folder.token_file.read_text().strip(), "clients": endpoints["token"]}
+    assert not new or own.items() <= new.items()
+    return own | new
 
 
 def assert_has_the_stations_tokens(folder, site):  # noqa: F811
     tokens = site.stations[id_of("induct-0")].signed.plan.tokens
     hashes = {name: token_hash(secret.encode()) for name, secret in secrets_in(folder).items()}
     assert hashes == {name: token.sha256 for name, token in tokens.items()}
-    assert [token.role for token in tokens.values()] == ["operate", "read"]
+    assert [token.role for token in tokens.values()] == ["operate", "submit", "read"]
     assert "No change" in site.run("plan", "diff", folder=folder.path)[1]
 
 
@@ -80,7 +81,7 @@ def test_no_token_is_lost_if_the_command_dies_after_the_vote(growing, monkeypatc
     with monkeypatch.context() as dying:
         dying.setattr(SiteFolder, "save", Mock(side_effect=KeyboardInterrupt))
         assert growing.run(*APPLY)[0] == 3
-    assert "These API tokens have been replaced: operator, reader" in growing.run(*APPLY)[1]
+    assert "These API tokens have been replaced: clients, operator, reader" in growing.run(*APPLY)[1]
     assert_has_the_stations_tokens(growing.folder, growing)
 
 

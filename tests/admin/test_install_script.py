@@ -153,7 +153,7 @@ def test_another_computer_s_bundle_is_refused(computer, monkeypatch):
 def test_a_host_s_name_that_means_loopback_on_that_host_is_refused(computer, monkeypatch):
     """Debian writes such a line into /etc/hosts."""
     Path("named.csv").write_text(CLEAN.replace("127.0.0.", "pc"))
-    run("init", "bench.map", "--inventory", "named.csv", "--out", "named")
+    run("init", "bench.map", "--inventory", "named.csv", "--out", "named", "--accept=plain-http")
     folders = SiteFolder(bundle("first", "named", "pc4") / "site"), SiteFolder(computer.state)
     monkeypatch.setattr(installing, "is_this_computer", lambda _: True)
     monkeypatch.setattr(locations.socket, "gethostbyname", lambda host: addresses.get(host, "192.0.2.1"))

@@ -18,7 +18,8 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, name_of, prefix_of
 from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import NODE_FILES, read_file
-from skerry.runtime.drivers.plugins import drivers_of
+from skerry.runtime.drivers.declared import why_unfit
+from skerry.runtime.drivers.plugins import Port, drivers_of, load_driver
 from tests.admin.test_mirrors_and_zones import run, sign
 from tests.runtime.bench import ROOT
 
@@ -181,7 +182,8 @@ def test_a_site_has_a_plan_only_once_it_is_whole_so_that_a_killed_init_leaves_no
 def test_clients_are_sent_to_https_for_each_station_that_has_a_certificate(init, folder):
     init(
         SHORT.format("tls.certificate,tls.private_key").replace(".2\n", ".2,c.pem,k.pem\n")
-        + "robot,localhost"
+        + "robot,localhost",
+        "--accept=plain-http",
     )
     urls = json.loads(folder.endpoints_file.read_text())["inducts"].values()
     assert [url.partition("://")[0] for url in urls] == ["http", "https", "http"]
@@ -204,7 +206,7 @@ def test_the_first_plan_declares_the_hardware_that_is_real(init, folder, text, r
 
 def test_the_manual_s_inventory_makes_a_site(init):
     (text,) = re.findall("```csv\n(.*?)```", (ROOT / "docs" / "install.md").read_text(), re.DOTALL)
-    assert "The vehicles are real" in init(text)
+    assert "The vehicles are real" in init(text, "--accept=plain-http")
 
 
 def test_no_bundle_is_made_while_the_plan_takes_a_real_site_for_a_trial(init, folder, tmp_path):
@@ -216,7 +218,7 @@ def test_no_bundle_is_made_while_the_plan_takes_a_real_site_for_a_trial(init, fo
 
 
 def test_a_host_s_name_in_other_letters_is_not_taken_for_another_computer(init, folder):
-    init(CLEAN.replace("127.0.0.", "PC"))
+    init(CLEAN.replace("127.0.0.", "PC"), "--accept=plain-http")
     run("plan", "add", "mirror", "--host", "PC1", "--zone", "north")
     assert sign(folder).hosts()[id_of("mirror-3")] == "pc1"
 
@@ -335,12 +337,16 @@ def test_an_inventory_of_940_nodes_with_real_hardware_needs_no_edit(init, folder
 
 
 @pytest.mark.parametrize("steers_round", [False, True])
-def test_two_real_vehicles_get_traffic_control_unless_they_steer_round_each_other(init, folder, steers_round):
+def test_two_real_vehicles_await_their_data_sheet_unless_they_steer_round_each_other(
+    init, folder, steers_round
+):
     stations = SHORT.format(VDA + ",belt.kind,chute.kind").splitlines(keepends=True)
     bare = [row[:-1] + (",,,,,,none\n" if "induct" in row else ",,,,,,,none\n") for row in stations[1:]]
     second = VEHICLE.replace("0.9,", "0.10,").replace(",1,", ",2,")
-    init("".join([stations[0], *bare, VEHICLE, second]), *["--steers-round"] * steers_round)
-    assert folder.plan().plan.settings.has_scanners is not steers_round
+    said = init("".join([stations[0], *bare, VEHICLE, second]), *["--steers-round"] * steers_round)
+    assert not folder.plan().plan.settings.has_scanners
+    assert ("body_m" in said and "eject_radios" in said) is not steers_round
+    assert (not why_unfit(load_driver(Port.VEHICLE, "vda5050"), folder.plan().plan)) is steers_round
 
 
 @pytest.mark.parametrize(

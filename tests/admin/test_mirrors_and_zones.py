@@ -22,7 +22,16 @@ def run(*words):
 
 
 def init(path, inducts, *hosts):
-    return run("init", MAP, "--out", path, "--inducts", inducts, *(f"--host={host}" for host in hosts))
+    return run(
+        "init",
+        MAP,
+        "--out",
+        path,
+        "--inducts",
+        inducts,
+        "--accept=plain-http",
+        *(f"--host={host}" for host in hosts),
+    )
 
 
 def sign(folder):

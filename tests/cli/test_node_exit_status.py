@@ -35,6 +35,8 @@ def test_a_passing_error_is_not_bad_input(monkeypatch, capsys, command, number, 
 @pytest.mark.parametrize("name", ["robot-0", "induct-0"])
 def test_nor_is_a_radio_interface_that_is_not_there_yet(tmp_path, name):
     """The node's addresses are on that interface too."""
-    write_site(MAP, tmp_path, 1, 1, 1, [Location("192.0.2.77")], itertools.count(7400), ["single-copy"])
+    write_site(
+        MAP, tmp_path, 1, 1, 1, [Location("192.0.2.77")], itertools.count(7400), ["single-copy", "plain-http"]
+    )
     ended = skerry("node", tmp_path / f"{name}.toml")
     assert (ended.returncode, "can't use the radio" in ended.stderr) == (3, True)

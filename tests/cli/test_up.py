@@ -4,14 +4,16 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
+import time
 
-import httpx
 import psutil
 import pytest
 
 from skerry.admin.examples import EXAMPLES
 from tests.admin.test_mirrors_and_zones import run
 from tests.cli.site_up import own_inventory, running
+from tests.console.test_site_server import viewer
 from tests.runtime.bench import ENV, SKERRY, eventually, skerry
 
 
@@ -35,8 +37,8 @@ def children(process):
 @pytest.mark.main_job
 def test_up_runs_the_nodes_and_the_console_restarts_them_and_takes_them_along(site):
     with up(site, "Ready.") as process:
-        url = re.search(r"Console: (\S+)", (site.parent / "up.log").read_text())[1]
-        eventually(lambda: httpx.get(f"{url}api/floor", trust_env=False).is_success)
+        console = viewer(re.search(r"Console: (\S+)", (site.parent / "up.log").read_text())[1])
+        eventually(lambda: console.get("floor").is_success)
         second = skerry("up", site)
         assert second.returncode == 2 and "another copy of this node" in second.stderr
 
@@ -102,3 +104,18 @@ def test_a_node_that_refuses_is_named_and_not_started_again(site):
 def test_what_is_neither_a_site_nor_a_whole_scenario_s_command_is_refused(tmp_path):
     assert "or a scenario and --out DIR" in run("up", tmp_path)
     assert "--strategy" in run("up", "small", "--out", tmp_path, "--help")
+
+
+def test_a_suspension_that_outlasts_a_wait_does_not_end_the_site(tmp_path):
+    """Bug 4073. The child is stopped once it sleeps, which it does only in its wait."""
+    code = (
+        "import sys; from skerry.runtime.supervisor import Supervisor\n"
+        "with Supervisor(sys.argv[1], print, 1.0) as it: print(flush=True); print(it.wait(1.0))"
+    )
+    with subprocess.Popen([sys.executable, "-c", code, tmp_path], env=ENV, stdout=subprocess.PIPE) as child:
+        child.stdout.readline()
+        eventually(lambda: psutil.Process(child.pid).status() != psutil.STATUS_RUNNING)
+        child.send_signal(signal.SIGSTOP)
+        time.sleep(1.2)
+        child.send_signal(signal.SIGCONT)
+        assert child.stdout.read().strip() == b"True"

@@ -13,8 +13,13 @@ from tests.runtime.bench import ENV, FOUR_INDUCTS, SKERRY, bench, eventually, sk
 
 def start_console(site):
     site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
-    url = eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1]
-    return httpx.Client(base_url=f"{url}api/", trust_env=False, timeout=30)
+    return viewer(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
+
+
+def viewer(link):
+    """What a browser sends that has opened the console's link."""
+    url, _, key = link.partition("#view=")
+    return httpx.Client(base_url=f"{url}api/", headers={"Skerry-View-Key": key}, trust_env=False, timeout=30)
 
 
 def stamped(console, command, headers):
@@ -53,9 +58,10 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
         assert frame["down"]["induct-0"] == "down" and frame["alerts"][0]["node"] == "induct-0"
         assert console.get("frame", params={"t": 0}).json()["frame"]["t"] == frame["first"]
 
-        # Looking from elsewhere needs a token, and a command always does.
+        # Looking without the link's key needs a token, and a command always does.
         right, wrong = ({"Authorization": f"Bearer {token}"} for token in (site.token, "not-the-token"))
-        for afar in ({"Host": "rebound.example"}, {"X-Forwarded-For": "10.0.0.7"}):
+        for via in ({}, {"Host": "rebound.example"}, {"X-Forwarded-For": "10.0.0.7"}):
+            afar = via | {"Skerry-View-Key": "a guess" if via else ""}
             answers = [console.get("floor", headers=afar | token).status_code for token in ({}, wrong, right)]
             assert answers == [401, 401, 200]
         cancel = {"command": "cancel", "barcode": "twin", "induct": "induct-1", "attempt": 1}
@@ -63,7 +69,7 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
             401,
             401,
         ]
-        weak = {"Authorization": f"Bearer {reader}", "Host": "console.example"}
+        weak = {"Authorization": f"Bearer {reader}", "Skerry-View-Key": ""}
         assert console.get("floor", headers=weak).status_code == 200
         assert console.post("commands", json=cancel, headers=weak).status_code == 403
         for bad in ({"command": "drain", "node": "chute-0", "on": True}, cancel | {"induct": "x"}, []):

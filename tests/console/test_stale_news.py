@@ -40,7 +40,7 @@ def page():
 def open_console(site, page):
     site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
     page.goto(
-        eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1] + f"#token={site.token}"
+        eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1] + f"&token={site.token}"
     )
 
 

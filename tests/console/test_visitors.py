@@ -19,7 +19,7 @@ def visitors(ask):
         stations=["induct-0"], not_silent=[], token="own", ask=lambda *_, token: ask(token)
     )
     return site_server._Visitors(
-        None, None, SimpleNamespace(transport=transport), SimpleNamespace(answering=[])
+        None, None, SimpleNamespace(transport=transport), SimpleNamespace(answering=[]), "key"
     )
 
 
@@ -102,7 +102,7 @@ def test_a_repeated_redirect_of_a_delivered_parcel_is_not_called_a_cancel(monkey
     hub = MagicMock()
     hub.__enter__().transport.ask.return_value = Reply(200, task)
     monkeypatch.setattr(site_server, "Client", lambda *_, **__: hub)
-    door = site_server._Visitors(None, None, hub, MagicMock())
+    door = site_server._Visitors(None, None, hub, MagicMock(), "key")
     door._view.labels = NO_LABELS
     answer = door._carry_out(site_server._Redirect("P", "induct-0", 1, "eject-1"), "token", "stamp")
     assert b"P is delivered." in answer.body

@@ -16,7 +16,9 @@ import httpx
 import tomlkit
 
 from skerry.admin.site_folder import SiteFolder
+from skerry.model.node_labels import looks_like_a_name
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER
+from skerry.runtime.drivers.declared import real_kinds
 
 ROOT = Path(__file__).parents[2]
 MAP = ROOT / "scenarios" / "bench.map"
@@ -96,8 +98,12 @@ class Bench:
     def read_endpoints(self) -> None:
         endpoints = json.loads((self.folder / "endpoints.json").read_text())
         self.urls: dict[str, str] = endpoints["inducts"] | endpoints.get("mirrors", {})
-        self.token: str = endpoints["token"]
+        self.token = (self.folder / "api.token").read_text().strip()
         self.http.headers["Authorization"] = f"Bearer {self.token}"
+
+    @property
+    def _runs_a_node(self) -> bool:
+        return any(map(looks_like_a_name, self.running))
 
     @contextmanager
     def editing(self, name: str) -> Iterator[dict[str, Any]]:
@@ -105,11 +111,25 @@ class Bench:
         document = tomllib.loads(path.read_text())
         yield document
         path.write_text(tomlkit.dumps(document))
-        if name == "site" and not self.running:  # what `skerry plan apply` does for a site that is stopped
+        if (
+            name == "site" and not self._runs_a_node
+        ):  # what `skerry plan apply` does for a site that is stopped
             folder = SiteFolder(self.folder)
             folder.save(folder.sign(folder.next_plan([folder.plan()]), None))
 
+    def declare_vehicles(self) -> None:
+        """As `skerry plan apply` does for a stopped site whose robots' files name real vehicles."""
+        signed = SiteFolder(self.folder).plan()
+        if (
+            real_kinds(self.folder, signed.site, "robot-*.toml")
+            and signed.plan.settings.equipment.real != "vehicles"
+        ):
+            with self.editing("site") as site:
+                site.setdefault("equipment", {})["real"] = "vehicles"
+
     def start(self, *names: str) -> None:
+        if not self._runs_a_node:
+            self.declare_vehicles()
         for name in names:
             self.spawn(name, [*SKERRY, name.partition("-")[0], str(self.folder / f"{name}.toml")])
 

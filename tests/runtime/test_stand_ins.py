@@ -71,16 +71,16 @@ def test_the_head_of_a_default_belt_waits_for_a_full_chute(site):
     assert site.await_state("A", "delivered", "undeliverable")["state"] == "delivered"
 
 
-def test_a_stand_from_which_a_stand_in_has_picked_stops_when_the_first_real_vehicle_comes(site):
+def test_a_stand_from_which_a_stand_in_has_picked_stops_when_the_site_becomes_real(site):
     site.start("induct-0", "eject-0", "robot-1")
     site.submit("A")
     site.await_state("A", "delivered")
     make_real(site, "robot-0")
-    site.start("robot-0")
+    assert skerry("plan", "apply", "--yes", "--site", site.folder).returncode == 0
     eventually(lambda: "stand_stopped" in site.log("induct-0"))
 
 
-@pytest.mark.parametrize("witness", ["the plan", "a file beside it", "a chute"])
+@pytest.mark.parametrize("witness", ["the plan", "a chute"])
 def test_a_stand_in_that_comes_first_is_refused(site, witness):
     if witness == "a chute":
         with site.editing("eject-0") as file:
@@ -92,10 +92,11 @@ def test_a_stand_in_that_comes_first_is_refused(site, witness):
         (site.folder / "eject-0.toml").unlink()
     else:
         make_real(site, "robot-0")
-        if witness == "the plan":
-            applied = skerry("plan", "apply", "--yes", "--site", site.folder)
-            assert "set equipment.real from its default to vehicles" in applied.stdout, applied.stderr
-            shutil.move(site.folder / "robot-0.toml", site.folder.parent)
+        refused = skerry("up", site.folder, "--no-console")
+        assert refused.returncode == 2 and "that the plan doesn't declare" in refused.stderr
+        applied = skerry("plan", "apply", "--yes", "--site", site.folder)
+        assert "set equipment.real from its default to vehicles" in applied.stdout, applied.stderr
+        shutil.move(site.folder / "robot-0.toml", site.folder.parent)
         site.start("induct-0", "eject-0")
     site.submit("A")
     site.start("robot-1")

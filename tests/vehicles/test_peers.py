@@ -157,6 +157,8 @@ def test_what_keeps_each_vehicle_from_working_is_named_in_its_log_and_in_the_sta
         }
         for robot, (keys, _, _) in mistakes.items():
             use_a_vehicle(site, port, robot, **keys)
+        with site.editing("site") as config:
+            config["equipment"] = {"steers_round": True}
         site.start("induct-0", "eject-0", *mistakes)
 
         def is_named():

@@ -4,10 +4,12 @@ import time
 from itertools import product
 
 import pytest
+from msgspec import to_builtins
 
 from skerry.admin.site_folder import SiteFolder
 from skerry.floors.floor import map_text
 from skerry.model.node_names import name_of
+from skerry.model.scanner import ScannerSettings
 from skerry.site_plan.rights import crossings_of
 from tests.runtime.bench import bench, eventually, own_address, skerry
 from tests.runtime.test_agv import start_broker
@@ -20,20 +22,20 @@ ROWS = ["....E.......", *["." * 12] * 4, "...@S..@S...", *["." * 12] * 3]
 STARTS = [(0, 2), (11, 2), (0, 6), (11, 6), (2, 8), (9, 8)]
 ENDED = "delivered", "undeliverable", "unconfirmed"
 PATIENCE_S = 600.0  # for the next sign of progress; it only ends a test that has failed
-MOTION = {"accel_m_s2": 2, "turn_s": 0.5}
+DATA_SHEET = {"accel_m_s2": 2, "turn_s": 0.5, "scanner": to_builtins(ScannerSettings())}
 
 
-def open_the_hall(site, request, rows, starts, *, is_planned=True):
+def open_the_hall(site, request, rows, starts):
     start_broker(site, port := own_address()[1])
     with site.editing("site") as config:
         config["handling_s"] = 1.0
-        config["equipment"] = MOTION | ({"traffic": {}, "scanner": {}} if is_planned else {})
+        config["equipment"] = DATA_SHEET | {"traffic": {}}
+        config["radio"].setdefault("eject_radios", False)
     for number in range(len(starts)):
         own = {"serial_number": f"agv-{number}", "speed_m_s": 1.5, "load_sensor": True}
         use_a_vehicle(site, port, f"robot-{number}", **own)
-    if is_planned:
-        applied = skerry("plan", "apply", "--site", site.folder, "--yes", "--accept", "site-stopped")
-        assert applied.returncode == 0, applied.stderr
+    applied = skerry("plan", "apply", "--site", site.folder, "--yes", "--accept", "site-stopped")
+    assert applied.returncode == 0, applied.stderr
     (hall := Hall(site.host, port, rows, starts)).start()
     request.addfinalizer(hall.stop)
     return hall
@@ -57,11 +59,10 @@ def pause_for_a_while(site, hall):
     assert skerry("resume", "--site", site.folder, "--wait", 60).returncode == 0
 
 
-@pytest.mark.parametrize("is_planned", [True, False], ids=["in the plan", "by default"])
-def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request, is_planned):
+def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path, request):
     (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
     with bench(tmp_path, inducts=1, ejects=2, robots=len(STARTS), floor=floor) as site:
-        hall = open_the_hall(site, request, ROWS, STARTS, is_planned=is_planned)
+        hall = open_the_hall(site, request, ROWS, STARTS)
         site.start(*site.names)
         tasks = {f"P{number}": f"eject-{number % 2}" for number in range(6)}
         for task, eject in tasks.items():
@@ -69,8 +70,7 @@ def test_six_vehicles_deliver_with_no_contact_through_a_kill_of_a_robot(tmp_path
         loaded = eventually(lambda: [a for a in hall.agvs.values() if a.aboard and a.body.speed > 0.5])
         site.kill(robot := f"robot-{loaded[0].number}")
         site.start(robot)
-        if is_planned:
-            pause_for_a_while(site, hall)
+        pause_for_a_while(site, hall)
 
         ended = [site.await_state(task, *ENDED) for task in tasks]
         hall.stop()
@@ -127,7 +127,7 @@ def test_fifty_vehicles_deliver_with_no_contact_while_robots_and_owners_are_kill
         assert hall.contacts() == []
 
 
-def test_status_says_why_vehicles_crawl_whose_stations_know_nothing_of_them(tmp_path, request):
+def test_a_running_trial_becomes_real_and_no_vehicle_moves_before_that(tmp_path, request):
     (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
     with bench(tmp_path, inducts=1, ejects=2, robots=2, floor=floor) as site:
         site.start(*(name for name in site.names if not name.startswith("robot")))
@@ -137,12 +137,14 @@ def test_status_says_why_vehicles_crawl_whose_stations_know_nothing_of_them(tmp_
             use_a_vehicle(site, port, f"robot-{number}", serial_number=f"agv-{number}", load_sensor=True)
         (hall := Hall(site.host, port, ROWS, STARTS[:2])).start()
         request.addfinalizer(hall.stop)
-        site.start("robot-0", "robot-1")
-        eventually(lambda: all(agv.got for agv in hall.agvs.values()))
-        eventually(lambda: "only crawls" in skerry("status", "--site", site.folder).stdout)
+        assert skerry("robot", site.folder / "robot-0.toml").returncode == 2
+        assert not any(agv.got for agv in hall.agvs.values())
 
-        applied = skerry("plan", "apply", "--site", site.folder, "--yes")
-        assert applied.returncode == 0, applied.stderr
-        eventually(lambda: "only crawls" not in skerry("status", "--site", site.folder).stdout)
+        with site.editing("site") as config:
+            config["equipment"], config["radio"]["eject_radios"] = DATA_SHEET, False
+        skerry("plan", "apply", "--site", site.folder, "--yes", "--patience", 5)
+        eventually(lambda: "site_is_real" in site.log("induct-0"))
+        site.start("robot-0", "robot-1")
+        eventually(lambda: skerry("plan", "apply", "--site", site.folder, "--yes").returncode == 0)
         assert site.submit("P", "eject-0").status_code == 201
         assert site.await_state("P", *ENDED)["state"] == "delivered"

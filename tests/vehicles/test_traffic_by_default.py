@@ -1,68 +1,90 @@
-"""A site whose real vehicles share a floor has traffic control, unless it says that they need none."""
+"""A site whose real vehicles share a floor states their data sheet, unless they steer round each other."""
 
 import pytest
 
+from skerry.admin.site_edits import editing
 from skerry.admin.site_folder import SiteFolder
 from skerry.floors.floor import map_text
-from skerry.model.scanner import ScannerSettings
-from skerry.runtime.config_files import EjectFile, InductFile, RobotFile, read_file
-from skerry.runtime.launch import NodeProcess
+from skerry.runtime.drivers.declared import why_unfit
+from skerry.runtime.drivers.plugins import Port, load_driver
+from tests.admin.test_mirrors_and_zones import run
 from tests.runtime.bench import bench, eventually, skerry
 from tests.vehicles.test_peers import use_a_vehicle
+from tests.vehicles.test_shared_site import DATA_SHEET
 
 
-def has_traffic_control(path):
-    folder = SiteFolder(path)
-    assert not folder.unapplied_edit(folder.plan())
-    return folder.plan().plan.settings.has_scanners
+def with_vehicles(site, equipment, radio=(("eject_radios", False),)):
+    """Edits the files, and returns what `skerry plan apply` then says."""
+    for name in site.names:
+        if name.startswith("robot"):
+            use_a_vehicle(site, 9, name, serial_number=name)
+    with editing(SiteFolder(site.folder), unfinished=True) as config:
+        config["equipment"] = equipment
+        config["radio"].update(radio)
+    return run("plan", "apply", "--site", site.folder, "--yes", "--accept", "never-started", "--patience", 0)
 
 
 @pytest.mark.parametrize(
     ("robots", "equipment", "expected"),
-    [(2, {}, True), (2, {"traffic": {"line": 2}}, True), (2, {"steers_round": True}, False), (1, {}, False)],
+    [
+        (2, DATA_SHEET, True),
+        (2, DATA_SHEET | {"traffic": {"line": 2}}, True),
+        (2, {"steers_round": True}, False),
+        (1, {}, False),
+    ],
 )
 def test_real_vehicles_that_share_a_floor_get_traffic_control(tmp_path, robots, equipment, expected):
     with bench(tmp_path, inducts=1, robots=robots) as site:
-        assert not SiteFolder(site.folder).plan().plan.settings.has_scanners
-        for number in range(robots):
-            use_a_vehicle(site, 9, f"robot-{number}", serial_number=f"agv-{number}")
+        folder, vehicle = SiteFolder(site.folder), load_driver(Port.VEHICLE, "vda5050")
+        assert "is for a trial" in why_unfit(vehicle, folder.plan().plan)
+        with_vehicles(site, equipment)
+        assert not folder.unapplied_edit(folder.plan())
+        assert folder.plan().plan.settings.has_scanners is expected
+        assert not why_unfit(vehicle, folder.plan().plan)
+
+
+def test_no_plan_is_signed_with_a_guessed_data_sheet_or_guessed_radios(tmp_path):
+    with bench(tmp_path, inducts=1, robots=2) as site:
+        before, sheet = SiteFolder(site.folder).plan(), DATA_SHEET["scanner"]
+        assert "expected eject_radios under [radio]." in with_vehicles(site, DATA_SHEET, radio=())
+        assert "accel_m_s2 under [equipment]; body_m, side_m" in with_vehicles(site, {})
+        for key in ("body_m", "front_m", "brake_m_s2", "response_s", "warning_field"):
+            partial = DATA_SHEET | {"scanner": {name: sheet[name] for name in sheet.keys() - {key}}}
+            assert f"expected {key} under [equipment.scanner]." in with_vehicles(site, partial)
+        assert SiteFolder(site.folder).plan().digest == before.digest
+
+
+@pytest.mark.parametrize(("equipment", "why"), [({}, "for a trial"), ({"real": "vehicles"}, "data sheet")])
+def test_a_real_vehicle_does_not_start_under_a_plan_that_was_signed_without_it(tmp_path, equipment, why):
+    with bench(tmp_path, inducts=1, robots=2) as site:
         with site.editing("site") as config:
             config["equipment"] = equipment
-        applied = skerry("plan", "apply", "--site", site.folder, "--yes", "--accept", "site-stopped")
-        assert applied.returncode == 0, applied.stderr
-        assert has_traffic_control(site.folder) is expected
-
-
-def assembled(site, name):
-    path, prefix = site.folder / f"{name}.toml", name.partition("-")[0]
-    shape = {"robot": RobotFile, "induct": InductFile, "eject": EjectFile}[prefix]
-    return NodeProcess(path, read_file(path, shape), prefix, None).assemble()
-
-
-@pytest.mark.parametrize("name", ["robot-0", "induct-0", "eject-0"])
-def test_a_node_adds_the_traffic_control_that_its_plan_lacks(tmp_path, name):
-    """An earlier release signed such plans, and so does an operator who names the vehicles afterwards."""
-    with bench(tmp_path, inducts=1, robots=2) as site:
         use_a_vehicle(site, 9, "robot-0")
-        assembly = assembled(site, name)
-        assert not assembly.signed.plan.settings.has_scanners
-        assert assembly.context.equipment.is_solid
-        assert assembly.context.equipment.scanner == ScannerSettings(warning_field=False)
+        refused = skerry("robot", site.folder / "robot-0.toml")
+        assert refused.returncode == 2 and why in refused.stderr
 
 
-def test_on_a_floor_with_no_room_for_it_only_the_robots_refuse_to_start(tmp_path):
+def test_a_floor_with_no_room_for_traffic_control_is_refused(tmp_path):
     (floor := tmp_path / "floor.map").write_text(map_text(["E.....S"]))
     with bench(tmp_path, inducts=1, robots=2, floor=floor) as site:
-        use_a_vehicle(site, 9, "robot-0")
-        assert not assembled(site, "induct-0").context.equipment.is_solid
-        for command in (("robot", site.folder / "robot-0.toml"), ("plan", "apply", "--site", site.folder)):
-            refused = skerry(*command)
-            assert refused.returncode and "induct-0" in refused.stderr and "steers_round" in refused.stderr
+        said = with_vehicles(site, DATA_SHEET)
+        assert "induct-0" in said and "steers_round" in said
+        assert not SiteFolder(site.folder).plan().plan.settings.equipment.declared
+
+
+def test_a_real_site_never_becomes_a_trial_again(tmp_path):
+    with bench(tmp_path, inducts=1, robots=1) as site:
+        with_vehicles(site, {})
+        (site.folder / "robot-0.toml").unlink()
+        with editing(SiteFolder(site.folder)) as config:
+            del config["equipment"]
+        assert "No change" in run("plan", "apply", "--site", site.folder, "--yes")
 
 
 def test_a_trial_has_no_traffic_control(tmp_path):
     with bench(tmp_path, inducts=1, robots=2) as site:
-        assert not assembled(site, "robot-0").context.equipment.is_solid
+        assert "No change" in run("plan", "apply", "--site", site.folder, "--yes")
+        assert not SiteFolder(site.folder).plan().plan.settings.equipment.is_solid
 
 
 @pytest.mark.full

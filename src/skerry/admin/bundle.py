@@ -45,7 +45,7 @@ class HostBundle(NamedTuple):
 
 
 def check_real_hardware_is_declared(folder: SiteFolder, signed: SignedPlan) -> None:
-    """A computer with only its own nodes' files would otherwise take the site for a trial."""
+    """Nodes go by the plan, so its stand-ins would otherwise be given real parcels."""
     if real_by(real_kinds(folder.path, signed.site)) > signed.plan.settings.equipment.declared:
         raise BadInput(
             "a node's file names real hardware that the plan doesn't declare: run `skerry plan apply`"

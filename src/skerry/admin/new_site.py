@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import tomlkit
-from msgspec import UNSET, convert, to_builtins
+from msgspec import to_builtins
 
 from skerry.admin.examples import EXAMPLES
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
@@ -29,7 +29,6 @@ from skerry.floors.lif import LifOptions, is_lif
 from skerry.floors.map_file import PLAIN, map_rows, read_map
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
-from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
@@ -40,7 +39,7 @@ from skerry.runtime.config_files import (
     blaming,
     read_file,
 )
-from skerry.runtime.drivers.declared import PORTS, any_takes_orders, real_among, real_by, real_kinds
+from skerry.runtime.drivers.declared import PORTS, real_among, real_by, real_kinds
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.whole_file import write_file
 
@@ -149,14 +148,7 @@ def _equipment(nodes: Mapping[NodeId, NewNode], belt: str, steers_round: bool) -
     table: dict[str, object] = {"real": real.name.lower()} if (real := real_by(real_among(named))) else {}
     table |= {} if belt == "any" else {"belt": belt}
     table |= {"steers_round": True} if steers_round else {}
-    written, robots = convert(table, Equipment), sum(kind_of(node) is Kind.ROBOT for node in nodes)
-    return table | (traffic_tables(written, written.for_fleet_of(robots)) if any_takes_orders(named) else {})
-
-
-def traffic_tables(written: Equipment, planned: Equipment) -> dict[str, object]:
-    """Those of `[equipment]` that a plan has by default. They show the operator what it assumes."""
-    pairs = {"traffic": (written.traffic, planned.traffic), "scanner": (written.scanner, planned.scanner)}
-    return {key: to_builtins(new) for key, (old, new) in pairs.items() if old is UNSET and new is not UNSET}
+    return table
 
 
 @contextmanager

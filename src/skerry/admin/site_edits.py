@@ -11,13 +11,14 @@ from typing import Any
 
 import numpy as np
 import tomlkit
-from msgspec import to_builtins
+from msgspec import UNSET, to_builtins
 from msgspec.structs import replace
 from numpy.typing import NDArray
 from tomlkit.exceptions import TOMLKitError
 
+from skerry.admin.data_sheet import check_data_sheet_is_stated
 from skerry.admin.locations import check_zone
-from skerry.admin.new_site import draw_on_map, traffic_tables
+from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
@@ -25,7 +26,7 @@ from skerry.floors.floor import Floor, map_text, read_floor
 from skerry.floors.lif import is_lif
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
-from skerry.model.equipment import Equipment
+from skerry.model.equipment import Equipment, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
 from skerry.model.real_hardware import Real
@@ -108,22 +109,27 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> No
 
 
 def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
-    """The draft also declares the real hardware that the nodes' own files name, and has the traffic control
-    that real vehicles need."""
-    named, settings = named_in(folder.path, folder.plan().site, "*.toml"), draft.settings
-    real, equipment = real_by(real_among(named)), settings.equipment
-    if real > equipment.declared:
+    """The draft also declares the real hardware that the nodes' own files name, or that the folder's plan
+    does, since a real site never becomes a trial again. Real vehicles get the traffic control they need."""
+    signed, equipment = folder.plan(), draft.settings.equipment
+    named = named_in(folder.path, signed.site, "*.toml")
+    if (
+        real := max(real_by(real_among(named)), signed.plan.settings.equipment.declared)
+    ) > equipment.declared:
         equipment = replace(equipment, real="vehicles" if real is Real.VEHICLES else "stations")
-    if any_takes_orders(named):
-        equipment = equipment.for_fleet_of(sum(kind_of(node) is Kind.ROBOT for node in draft.nodes))
-    return draft._replace(settings=replace(settings, equipment=equipment))
+    robots = sum(kind_of(node) is Kind.ROBOT for node in draft.nodes)
+    has_sheet = equipment.declared is Real.VEHICLES and robots > 1 and equipment.scanner is not UNSET
+    if has_sheet or (any_takes_orders(named) and equipment.needs_scanners_for(robots)):
+        check_data_sheet_is_stated(folder.draft_file)
+        equipment = replace(equipment, traffic=equipment.traffic or TrafficSettings())
+    return draft._replace(settings=replace(draft.settings, equipment=equipment))
 
 
 def keep_real_hardware(folder: SiteFolder, equipment: Equipment) -> None:
     """Writes into `site.toml` what `with_real_hardware` has added, so that the file agrees with the plan."""
     written = read_file(folder.draft_file, SiteFile).equipment
-    added = traffic_tables(written, equipment) if equipment.declared is Real.VEHICLES else {}
-    added |= {"real": equipment.real} if equipment.declared > written.declared else {}
+    added: dict[str, object] = {"real": equipment.real} if equipment.declared > written.declared else {}
+    added |= {"traffic": to_builtins(equipment.traffic)} if equipment.is_solid > written.is_solid else {}
     if added:
         with editing(folder) as site:
             site.setdefault("equipment", tomlkit.table()).update(added)

@@ -13,8 +13,10 @@ from skerry.admin.inventory import read_inventory
 from skerry.admin.locations import Location, check_zone, nodes_by_host
 from skerry.admin.new_site import write_nodes, write_site
 from skerry.admin.plain_http import PLAIN_HTTP
+from skerry.admin.plan_draft import read_draft
 from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
+from skerry.admin.site_edits import with_real_hardware
 from skerry.admin.site_floor import new_floor_file
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.lif_options import lif_options
@@ -152,7 +154,8 @@ def init(
 
 
 def _say_what_comes_next(out: Path, names: list[str]) -> None:
-    plan, site = SiteFolder(out).plan().plan, shlex.quote(str(out))
+    folder, site = SiteFolder(out), shlex.quote(str(out))
+    plan = folder.plan().plan
     click.echo(f"Wrote {len(names)} nodes to {out}:")
     for prefix in IDS:
         if same := sorted((name for name in names if name.startswith(prefix)), key=id_of):
@@ -160,8 +163,12 @@ def _say_what_comes_next(out: Path, names: list[str]) -> None:
     for line in protection_in_words(plan):
         click.echo(line)
     click.echo(_WHAT_IS_REAL[plan.settings.equipment.declared])
-    if plan.settings.has_scanners:
-        click.echo("Traffic control is on. First put the vehicles' data sheet in [equipment] of site.toml.")
+    try:
+        with_real_hardware(folder, read_draft(folder.draft_file))
+    except BadInput as lacking:
+        click.echo(
+            f"No vehicle will start yet. {lacking}.\nState that, and run: skerry plan apply --site {site}"
+        )
     click.echo(f"Start those on this computer: skerry up {site}")
     if len(nodes_by_host(plan)) > 1:
         click.echo(f"Pack each computer's files: skerry bundle --all --site {site} --out bundles")

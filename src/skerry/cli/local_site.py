@@ -14,6 +14,7 @@ from pathlib import Path
 
 import click
 
+from skerry.admin.bundle import check_real_hardware_is_declared
 from skerry.admin.installing import hosts_in
 from skerry.admin.locations import host_meant, is_this_computer, nodes_by_host, why_unreachable
 from skerry.admin.site_folder import SiteFolder
@@ -85,6 +86,7 @@ class LocalSite:
             raise BadInput(
                 f"no node has an address of this computer. Pack a host's files: `skerry bundle {first}`"
             )
+        check_real_hardware_is_declared(self._folder, self._signed)
         for node in nodes:
             with as_bad_input(plan.labels.both(name_of(node)), BadInput):
                 bind_udp(resolve(plan.nodes[node].wire or plan.nodes[node].dock)).close()

@@ -33,7 +33,13 @@ class _SiteOrScenario(click.Command):
 @ca_option
 @plain_http_option
 def up(
-    site: Path, host: tuple[str, ...], console: bool, listen: str, port: int | None, ca: Path | None, accept: str | None
+    site: Path,
+    host: tuple[str, ...],
+    console: bool,
+    listen: str,
+    port: int | None,
+    ca: Path | None,
+    accept: str | None,
 ) -> None:
     """Start a site's nodes on this computer and its console, or a scenario's fleet, until interrupted.
 

@@ -110,7 +110,9 @@ def site_application(
 class _Visitors:
     """Checks each visitor's token, and carries out commands with it."""
 
-    def __init__(self, site: Path, ca_file: Path | None, client: Client, view: SiteView, view_key: str) -> None:
+    def __init__(
+        self, site: Path, ca_file: Path | None, client: Client, view: SiteView, view_key: str
+    ) -> None:
         self._site = site
         self._ca_file = ca_file
         self._transport = client.transport

@@ -4,9 +4,9 @@ The defaults describe ideal equipment: vehicles that start, stop and turn at onc
 docks with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives the meanings.
 """
 
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType, structs
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from skerry.model.real_hardware import Real
 from skerry.model.scanner import ScannerSettings
@@ -78,21 +78,16 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     real: Literal["stations", "vehicles"] | UnsetType = UNSET
     # With this and `traffic`, vehicles that have only a scanner share a floor without contact
     # (journal/2500-the-pilot.md). It needs a driver that takes orders, so it is off for stand-ins.
-    # `for_fleet_of` turns both on for real vehicles.
+    # Real vehicles that share a floor don't start without it.
     scanner: ScannerSettings | UnsetType = UNSET
     # On, real vehicles need no traffic control, and drive the shortest ways at full speed. It is off because
     # vehicles that only stop for each other then deadlock (journal/2660-the-pilots-orders-in-vda-5050.md).
     # Turn it on only if they steer round each other by themselves.
     steers_round: bool | UnsetType = UNSET
 
-    def for_fleet_of(self, robots: int) -> Self:
-        """For real vehicles that take orders: with traffic control, if they share the floor and need it. A
-        data sheet that is left out promises no warning field."""
-        if robots < 2 or self.steers_round is True:
-            return self
-        traffic = TrafficSettings() if self.traffic is UNSET else self.traffic
-        scanner = ScannerSettings(warning_field=False) if self.scanner is UNSET else self.scanner
-        return structs.replace(self, traffic=traffic, scanner=scanner)
+    def needs_scanners_for(self, robots: int) -> bool:
+        """Whether so many real vehicles that take orders must have traffic control to keep them apart."""
+        return robots > 1 and self.steers_round is not True
 
     @property
     def declared(self) -> Real:

@@ -30,7 +30,7 @@ class VehicleFault(StrEnum):
     BLOCKED = "blocked"
     ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
     MARKED_OFF = "marked_off"
-    TRAFFIC_CONTROL_NOT_IN_PLAN = "traffic_control_not_in_plan"
+    TRAFFIC_CONTROL_NOT_IN_PLAN = "traffic_control_not_in_plan"  # only a robot of 0.5.0 reports it
     IGNORES_TURNS = "ignores_turns"  # the vehicle works on, so any other fault is reported in its place
 
     @property

@@ -13,7 +13,7 @@ own addresses, its radio's channel or its strategy raises `PlanChanged`, and the
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from copy import copy
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from operator import call
 from pathlib import Path
@@ -29,8 +29,6 @@ from skerry.grants.station import StationPorts, TrafficStation
 from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
-from skerry.model.equipment import Equipment
-from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,
@@ -52,7 +50,6 @@ from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
     PlanAcceptor,
-    PlanChanged,
     PlanExchange,
     Settings,
     SignedPlan,
@@ -60,7 +57,6 @@ from skerry.site_plan import (
     choose_plan,
     keep_successor,
 )
-from skerry.site_plan.rights import check_traffic, with_traffic_control
 from skerry.strategies import strategy_named
 from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
 from skerry.transfer.gated_conveyor import GatedConveyor
@@ -78,7 +74,6 @@ class UnpackedPlan:
 
     signed: SignedPlan
     floor: Floor
-    equipment: Equipment  # the plan's, with the traffic control that real vehicles need
     robots: Collection[NodeId]
     strategy: Strategy
     configs: Configs
@@ -86,30 +81,18 @@ class UnpackedPlan:
     headings_deg: dict[NodeId, float]
     load_positions: dict[NodeId, int]
     terms: Terms | None  # of traffic, if vehicles have scanners
-    refusal: str  # why they can't have the traffic control that they need; stations run all the same
 
     @classmethod
-    def of(
-        cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path, *, takes_orders: bool = False
-    ) -> "UnpackedPlan":
-        """`takes_orders` says that a file on the node's computer names a vehicle that takes orders."""
-        plan, refusal = with_traffic_control(signed.plan) if takes_orders else signed.plan, ""
-        try:
-            if plan.settings != signed.plan.settings:
-                check_traffic(floor, plan.settings)
-        except BadInput as error:
-            plan, refusal = signed.plan, f"{source}: {error}"
+    def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
+        plan = signed.plan
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
-        terms = Terms.of(replace(signed, plan=plan), floor) if plan.settings.has_scanners else None
+        terms = Terms.of(signed, floor) if plan.settings.has_scanners else None
         by_node = plan.capabilities(), plan.headings_deg(), plan.load_positions()
-        equipment = plan.settings.equipment
-        return cls(signed, floor, equipment, robots, strategy, configs, *by_node, terms, refusal)
+        return cls(signed, floor, robots, strategy, configs, *by_node, terms)
 
 
-def unpack_alone(
-    signed: SignedPlan, earlier: UnpackedPlan | None, source: Path, *, takes_orders: bool = False
-) -> UnpackedPlan:
+def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
     """For a node that has its process to itself. What the earlier plan's floor has worked out is kept."""
     if earlier and earlier.signed.plan.floor_key() == signed.plan.floor_key():
         floor = earlier.floor
@@ -120,7 +103,7 @@ def unpack_alone(
             floor.take_tables_of(earlier.floor)
     with blaming(source, "strategy"):
         strategy = strategy_named(signed.plan.settings.strategy)
-    return UnpackedPlan.of(signed, floor, strategy, source, takes_orders=takes_orders)
+    return UnpackedPlan.of(signed, floor, strategy, source)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -198,8 +181,6 @@ class Assembly:
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news."""
         context, computer = self.context, self._computer
-        if self._unpacked.refusal:
-            raise BadInput(self._unpacked.refusal)
         self.exchange.use_radio(radio)
         beacons = self._beacons_on(radio)
         kind = ChassisVehicle
@@ -207,8 +188,7 @@ class Assembly:
             kind = BodilessVehicle
         elif beacons:
             with blaming(computer.plan_path, "equipment.scanner"):
-                pilot, is_planned = Pilot(context, beacons), self.signed.plan.settings.has_scanners
-                kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, pilot, is_planned=is_planned)
+                kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, Pilot(context, beacons))
         vehicle = kind(
             context,
             chassis,
@@ -317,13 +297,7 @@ class Assembly:
         with blaming(computer.plan_path):
             keep_successor(me, computer.disk, self.signed, fetched)
         keyring = self._keyring(me, fetched.plan)
-        unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
-        if (unpacked.terms is None, unpacked.refusal) != (
-            self._unpacked.terms is None,
-            self._unpacked.refusal,
-        ):
-            raise PlanChanged(fetched)
-        self._unpacked = unpacked
+        self._unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
         in_use = (self.robot_config, self.induct_config, self.eject_config)
         for config, new in zip(in_use, self._unpacked.configs, strict=True):
             _overwrite(config, new)
@@ -344,7 +318,7 @@ class Assembly:
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.load_positions = self._unpacked.load_positions
-        context.handling_s, context.equipment = settings.handling_s, self._unpacked.equipment
+        context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.orders.places = settings.places or {}
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()

@@ -25,17 +25,14 @@ _BEACON_S = 1.0
 
 
 class PilotedChassis:
-    def __init__(
-        self, context: NodeContext, chassis: Chassis, pilot: Pilot, *, is_planned: bool = True
-    ) -> None:
-        """Traffic control that is not planned has been added by this robot, and perhaps by no station."""
+    def __init__(self, context: NodeContext, chassis: Chassis, pilot: Pilot) -> None:
         if not isinstance(chassis, OrderTaker):
             raise BadInput(
                 "this robot's driver can't release a base with speed limits, so nothing would keep its "
                 "vehicle from others. Give it another driver. If the vehicles steer round each other, "
                 "take this table out of the plan, and set equipment.steers_round"
             )
-        self.pilot, self._is_planned = pilot, is_planned
+        self.pilot = pilot
         self._context, self._chassis = context, chassis
         self._wanted: VehicleRoute | Cell | None = None
         self._progress: Progress | None = None
@@ -46,8 +43,6 @@ class PilotedChassis:
 
     def fault(self) -> VehicleFault | None:
         fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
-        if fault in (None, VehicleFault.IGNORES_TURNS) and not (self._is_planned or self.pilot.is_confirmed):
-            return VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN
         return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 
     def on_plan(self, context: NodeContext) -> None:

@@ -92,8 +92,9 @@ class Supervisor:
 
     def wait(self, for_s: float) -> bool:
         """Then sees to the processes that have ended. False if it is time to stop."""
-        # A wait that a suspension has carried past its end may return a record that names no signal.
-        if (signalled := signal.sigtimedwait(self._stops, for_s)) and signalled.si_signo in self._stops:
+        # A `sigtimedwait` that a suspension carries past its end returns random memory, so it must not wait.
+        time.sleep(for_s)
+        if signal.sigtimedwait(self._stops, 0):
             return False
         for name, status in self._reap():
             if status == _REFUSED:

@@ -58,13 +58,6 @@ def lowered_top_m_s(settings: Settings) -> float | None:
     return top_m_s if top_m_s < sheet.top_m_s else None
 
 
-def with_traffic_control(plan: SitePlan) -> SitePlan:
-    """For a node that finds real vehicles, although its plan was signed without them. The node adds what
-    `skerry plan apply` would."""
-    equipment = plan.settings.equipment.for_fleet_of(len(plan.existing(Kind.ROBOT)))
-    return replace(plan, settings=replace(plan.settings, equipment=equipment))
-
-
 def changes_rights(old: SitePlan, new: SitePlan) -> bool:
     """Whether a robot on the new plan could have a right that is a rival of one on the old plan. It
     compares what the rights follow from, and so errs on the safe side."""

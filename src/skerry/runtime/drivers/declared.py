@@ -1,15 +1,18 @@
-"""Which real hardware the node files in a folder declare."""
+"""Which real hardware the node files in a folder declare, and under which plans a real vehicle may run."""
 
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 
 from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind
 from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import read_file
-from skerry.runtime.drivers.plugins import Port, load_driver
+from skerry.runtime.drivers.plugins import Driver, Port, load_driver
+from skerry.site_plan import SitePlan
 
 PORTS = {"robot": Port.VEHICLE, "induct": Port.BELT, "eject": Port.CHUTE}
 """By the prefix of a node's name, the port whose hardware handles parcels."""
@@ -24,6 +27,22 @@ class _NodeFile(Struct):
     vehicle: _Table | None = None
     belt: _Table | None = None
     chute: _Table | None = None
+
+
+def why_unfit(vehicle: Driver[Any], plan: SitePlan) -> str:
+    """Empty if the vehicle may run. A stand-in always may, and a real site gives it no work."""
+    equipment, robots = plan.settings.equipment, len(plan.existing(Kind.ROBOT))
+    if not vehicle.is_stand_in and equipment.declared is not Real.VEHICLES:
+        return (
+            f"the vehicle is real, and plan version {plan.version} is for a trial: write "
+            'real = "vehicles" under [equipment] in site.toml, and run `skerry plan apply`'
+        )
+    if vehicle.takes_orders and equipment.needs_scanners_for(robots) and not plan.settings.has_scanners:
+        return (
+            f"plan version {plan.version} has nothing that keeps its vehicles apart: put their data sheet "
+            "under [equipment.scanner] in site.toml, and run `skerry plan apply`"
+        )
+    return ""
 
 
 def real_kinds(folder: Path, site_id: str, pattern: str = "*.toml") -> dict[Port, str]:
