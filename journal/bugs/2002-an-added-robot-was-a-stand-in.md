@@ -14,3 +14,6 @@ On a real site `plan add` writes only the `kind` of the real driver, so the node
 
 ## Cost
 A stand-in reads the node files in its own folder at its start. The design's entry has the other costs.
+
+## What was left
+Vehicles that were named only on their own machines made the site real only once one had been heard, and a stand-in could deliver before that. A real vehicle now [starts only under a plan that declares it](../4380-safe-defaults.md), so a stand-in and a real vehicle never work under one plan. `skerry up` refuses a folder whose files the plan doesn't declare. The cost is one `plan apply` after the files are edited.

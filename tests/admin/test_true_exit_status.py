@@ -128,3 +128,14 @@ def test_the_manual_s_tls_files_replace_none_of_a_site_s(site):
     """Bug 1186."""
     example = re.search(r"```toml\n(\[tls\].*?)```", (ROOT / "docs/integration.md").read_text(), re.DOTALL)[1]
     assert not any((site.folder.path / name).exists() for name in tomllib.loads(example)["tls"].values())
+
+
+def test_an_upgrade_uses_the_token_in_the_environment(site, answers, monkeypatch):
+    """Bug 4081."""
+    shown = set()
+    monkeypatch.setenv("SKERRY_TOKEN", "the-new-one")
+    answers["127.0.0.1"] = lambda request: (
+        shown.add(request.headers["Authorization"]) or httpx.Response(401, json={})
+    )
+    site.run("upgrade")
+    assert shown == {"Bearer the-new-one"}
