@@ -34,7 +34,7 @@ def vehicle_table(robot: str, sensor: Sensor, positions: int = 1) -> str:
         f"trust_lifts = {json.dumps(not has_sensor)}\n"
         f'[vehicle]\nkind = "vda5050"\nbroker = "{CLIENTS}:1883"\nversion = "2.1.0"\nmanufacturer = "acme"\n'
         f'serial_number = "{robot}"\nmap_id = "hall"\nspeed_m_s = {_SPEED_M_S}\n'
-        f"load_sensor = {json.dumps(has_sensor)}\n"
+        f"load_sensor = {json.dumps(has_sensor)}\nload_id_is_barcode = {json.dumps(sensor == 'barcode')}\n"
     ) + f"load_positions = {json.dumps(_POSITIONS[:positions])}\n" * (positions > 1)
 
 

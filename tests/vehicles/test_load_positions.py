@@ -257,3 +257,33 @@ def test_bad_names_are_refused(names, tmp_path):
     table = {"broker": "b:1", "manufacturer": "m", "serial_number": "s", "load_positions": names}
     with pytest.raises(BadInput, match="load_positions"):
         convert(table, Vda5050, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("settings", "deliverable"),
+    [({"unique_load_ids": True}, ["B"]), ({"load_id_is_barcode": True}, ["B"]), ({}, [])],
+)
+def test_a_parcel_that_falls_off_leaves_no_doubt_of_one_whose_name_is_shown(settings, deliverable):
+    """Bug 4066."""
+
+    def loads(agv):
+        return [{"loadPosition": name, "loadId": load} for name, load in agv.on.items()]
+
+    rig = AgvRig(variant(loads=loads), **settings).pick("A", "B")
+    del rig.agv.on["front"]
+    rig.run(10)
+    assert rig.deliverable() == deliverable
+    assert rig.at_the_chute().deliver("B") == bool(deliverable)
+
+
+@pytest.mark.parametrize(
+    "limits", [{"maxStringLens": {"loadIdLen": 3}}, {"maximumStringLengths": {"maximumLoadIdLength": 3}}]
+)
+def test_the_factsheet_says_how_much_of_a_barcode_is_reported(limits):
+    """Bug 4065."""
+
+    def loads(agv):
+        return [{"loadPosition": name, "loadId": load[:3]} for name, load in agv.on.items()]
+
+    rig = AgvRig(variant(loads=loads, factsheet={"protocolLimits": limits}), load_id_is_barcode=True)
+    assert rig.pick("PARCEL").at_the_chute().deliver("PARCEL")

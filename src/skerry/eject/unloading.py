@@ -108,14 +108,9 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
-            has_a_new_name = arrived.other_name not in ("", visit.other_name)
-            has_a_new_doubt = has_a_new_name or ParcelEvidence.MISTAKEN in arrived.evidence & ~visit.evidence
-            if has_a_new_doubt and visit.backoff.tries:
+            if ParcelEvidence.MISTAKEN in arrived.evidence & ~visit.evidence and visit.backoff.tries:
                 self._ask_anew(visit, now)  # the ledger has to hear of that
-            visit.evidence, visit.other_name = (
-                arrived.evidence & ParcelEvidence.OF_A_VEHICLE,
-                arrived.other_name,
-            )
+            visit.evidence = arrived.evidence & ParcelEvidence.OF_A_VEHICLE
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.loading = arrived.loading
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
@@ -269,8 +264,7 @@ class Unloading:
             self._receipts[visit.label].unused,
             visit.evidence,
             self._receipts[visit.label].is_denied,
-            visit.other_name,
-            visit.loading,
+            loading=visit.loading,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

@@ -34,7 +34,6 @@ class Visit:
     permitted: bool = False
     rests_until: float = -inf  # no permit is asked for before this, unless the gate comes clear
     evidence: ParcelEvidence = ParcelEvidence.NONE  # the vehicle's
-    other_name: str = ""  # the vehicle's name for its load, if that is not the label's barcode
     loading: int = 0  # the number of the one from which the robot comes
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
     recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands

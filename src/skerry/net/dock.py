@@ -29,7 +29,7 @@ from skerry.model.evidence import ParcelEvidence
 from skerry.model.ledger_rows import ServiceState
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, LoadingNumber, NodeContext
-from skerry.model.task_id import BARCODE_CHARS
+from skerry.model.task_id import BARCODE_CHARS, barcode_of
 from skerry.net.authenticated_channel import Channel
 
 REPEAT_S = 1.0
@@ -63,6 +63,11 @@ class Ready(_Message, frozen=True, tag=1):
     clock_s: float = 0.0  # the logical time by which traffic's lights run; docks pass on the later one
     room: int = 1  # for so many more parcels
     aboard: int = 0  # how many it has, all of which this station has loaded since the robot came
+    barcode_chars: int = 0  # as in its `VehicleState`, from protocol level 2 on
+
+    def identifies(self, task: str) -> bool:
+        """Whether the vehicle can tell this parcel from any other. One that cuts barcodes short may not."""
+        return self.barcode_chars >= BARCODE_CHARS or self.barcode_chars > len(barcode_of(task))
 
 
 class Welcome(_Message, frozen=True, tag=2):
@@ -104,7 +109,7 @@ class Arrived(_Message, frozen=True, tag=6):
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
     evidence: ParcelEvidence = ParcelEvidence.NONE  # as in its `VehicleState`
-    other_name: Annotated[str, Meta(max_length=BARCODE_CHARS)] = ""  # as in its `VehicleState`
+    spare: str = ""  # it keeps the later fields in their places
     loading: LoadingNumber = 0
 
 

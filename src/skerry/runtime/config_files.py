@@ -116,6 +116,10 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     # that saves was not measured. It is off because a name that comes again makes one parcel pass for
     # another. Turn it on only if no name ever does. See journal/bugs/238-a-loads-name-comes-again.md.
     unique_load_ids: bool = False  # no `loadId` ever comes again, as a tote's number or a barcode does
+    # On, a wrong parcel goes to a reject lane, and a stand may load the vehicle. It is off because a vehicle
+    # that numbers its loads would then reject every parcel. Turn it on if the vehicle has a barcode reader.
+    # See journal/4301-identity-is-declared.md.
+    load_id_is_barcode: bool = False
     username: str | None = None
     password_file: Path | None = None
     # TLS keeps the network from reading or forging the vehicle's orders. Neither its gain nor its cost was
@@ -126,6 +130,8 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     def __post_init__(self) -> None:
         if len({*self.load_positions}) < len(self.load_positions):
             raise ValueError("load_positions: expected each name once, since loads can't be stacked")
+        if self.load_id_is_barcode and self.ignore_loads:
+            raise ValueError("load_id_is_barcode: the barcode is in `loads`, so take out ignore_loads")
 
 
 class Tls(Table, frozen=True, kw_only=True):

@@ -18,9 +18,8 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from hashlib import blake2b
-from itertools import chain, islice
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -29,7 +28,6 @@ from msgspec.structs import replace
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
-from skerry.transfer.barcodes import digests_of, names_one_of
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import (
@@ -37,7 +35,6 @@ from skerry.transfer.interlock import (
     AskClear,
     Clear,
     DeferStop,
-    Ended,
     Go,
     MayResume,
     Resume,
@@ -55,7 +52,6 @@ _BLAMELESS = "#"  # the key of the blameless rival
 _ASK_RIVALS_S = 1.0
 _MISSES_MAX = 3  # a parcel that so many picks have left behind is not tried again
 _NUMBERS_AHEAD = 4  # an old file may lack so many loadings of a parcel
-_LATELY_LEFT = 8  # parcels handed over, and as many diverted, that may in truth still be on the belt
 
 
 class _Entry(Struct, frozen=True, array_like=True):
@@ -158,8 +154,6 @@ class InterlockedBelt:
                 self._on_may_resume(robot, question)
             case robot, Clear(self._rivals_nonce):
                 self._note_rivals(self._rivals - {robot})
-            case robot, Ended() as ended if names_one_of(ended.other_name, self._mistakable()):
-                self._end.on_signal(robot, replace(ended, evidence=ended.evidence | ParcelEvidence.MISTAKEN))
             case robot, signal:
                 (self._roll_call or self._end).on_signal(robot, signal)
         return True
@@ -343,15 +337,9 @@ class InterlockedBelt:
             may_withdraw=self._profile.takes_back or self._context.equipment.is_fifo,
             has_a_rival=has_a_rival,
             goes_by_order=self.goes_by_order(),
-            others=digests_of(self._mistakable()),
             loading=entry.loading,
         )
         self._end.follow(entry.robot, go)
-
-    def _mistakable(self) -> Iterator[str]:
-        """The parcels that a pick could get."""
-        left = (islice(reversed(tasks), _LATELY_LEFT) for tasks in (self._gone, self._diverted))
-        return chain(*left, self._waiting)
 
     def _name(self, task: str, robot: NodeId, number: int) -> bytes:
         """Of a loading's hold. A vehicle makes no lift twice under one name."""

@@ -30,7 +30,6 @@ class Position(Struct, frozen=True, omit_defaults=True):
     was_shown: bool = False  # the parcel, by the sensor, since its pick began
     was_missed: bool = False  # and then not, for so long that a later load may be another
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
-    others: bytes = b""  # as in the `Go` of its parcel's pick
     # The last task whose pick has left a doubt, and that doubt.
     doubt: tuple[str, ParcelEvidence] = ("", ParcelEvidence.NONE)
     loading: int = 0  # the number of its last

@@ -9,13 +9,14 @@ The same happens if a load that the sensor has shown may no longer be the parcel
 nothing of its one load may still have it. That one may unload at a chute whose own sensor will tell.
 
 A chute's sensor can't tell which of several parcels it has got. So each position of a vehicle with several
-has to be shown, and a change on one that no lift explains puts them all in doubt.
+has to be shown, and a change on one that no lift explains puts all in doubt that show no unique name.
 """
 
 from msgspec.structs import replace
 
 from skerry.model.evidence import ParcelEvidence
-from skerry.model.ports import UNKNOWN_PARCEL
+from skerry.model.ports import UNKNOWN_PARCEL, Label
+from skerry.model.task_id import barcode_of
 from skerry.transfer.deck import Deck, Position
 from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose, Sensor
 
@@ -54,6 +55,20 @@ def room(deck: Deck, pose: Pose, planned: int) -> int:
 
 def is_blind(pose: Pose) -> bool:
     return any(one.loaded is None for one in pose.sensors)
+
+
+def names_its_parcel(name: str, label: Label, pose: Pose) -> bool:
+    """For a vehicle that reads barcodes. It may report more characters than it has promised."""
+    barcode = barcode_of(label.task)
+    return name in (barcode, barcode[: pose.barcode_chars])
+
+
+def awaits_a_barcode(deck: Deck, lift: Lift, pose: Pose) -> bool:
+    """Whether the vehicle's reader has yet to show that this pick has got the right parcel."""
+    label = deck.at(lift.position).label
+    if not (pose.barcode_chars and label and lift.action == "pick"):
+        return False
+    return not names_its_parcel(pose.sensor(lift.position).load_id, label, pose)
 
 
 def has_ended_well(deck: Deck, lift: Lift, pose: Pose) -> bool:
@@ -169,6 +184,8 @@ def salvaged(deck: Deck, pose: Pose, *, only_the_lift: bool) -> Deck:
 
 def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
     position, sensor = deck.at(number), pose.sensor(number)
+    if _is_named_in_its_place(deck, pose, number):
+        return position
     if position.has_vanished and position.is_mistaken and not sensor.loaded:
         return position  # its ledger may have yet to hear that it can be in a chute
     vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
@@ -184,6 +201,15 @@ def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
         kept = kept.with_doubt(position.label.task, ParcelEvidence.MISTAKEN)
         return replace(kept, label=position.label, has_vanished=True)
     return kept
+
+
+def _is_named_in_its_place(deck: Deck, pose: Pose, number: int) -> bool:
+    """Whether the sensor shows this very parcel, whatever has become of the others."""
+    position, sensor = deck.at(number), pose.sensor(number)
+    if not (position.has_a_known_parcel and sensor.loaded) or deck.lift_at(number) or is_behind(deck, pose):
+        return False
+    is_unique = sensor.unique_load_id or 0 < len(sensor.load_id) < pose.barcode_chars
+    return is_unique and sensor.load_id == position.load_id != ""
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:

@@ -199,6 +199,8 @@ class Pose(Struct, frozen=True):
     # A vehicle that has several load positions gives one record for each, in place of the fields above that
     # `Sensed` has. Each must hold one parcel, which no lift at another position moves: loads are not stacked.
     positions: tuple[Sensed, ...] = ()
+    # If each `load_id` is the parcel's barcode, this is how many of its first characters the vehicle reports.
+    barcode_chars: int = 0
 
     @property
     def sensors(self) -> "Sequence[Sensor]":

@@ -104,7 +104,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
     has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
     goes_by_order: bool = False  # nothing but their order on the stand shows which parcel a pick gets
-    others: bytes = b""  # digests of the barcodes that a pick could get by mistake (`barcodes.py`)
+    spare: bytes = b""  # it keeps the later fields in their places
     loading: int = 0  # its number
     is_unread: bool = False  # the station's hardware is silent, so a pick may have found nothing
 
@@ -123,7 +123,6 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: ParcelEvidence = ParcelEvidence.NONE  # that a lift which it has made has moved anything
     is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
-    other_name: str = ""  # its own name for what it has picked, if that is not the label's barcode
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):

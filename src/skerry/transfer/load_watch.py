@@ -6,9 +6,8 @@ from msgspec.structs import replace
 
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import NodeContext
-from skerry.transfer.barcodes import BarcodeCheck
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.deck_checks import is_missing
+from skerry.transfer.deck_checks import is_missing, names_its_parcel
 from skerry.transfer.hardware import Pose
 
 _FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
@@ -18,10 +17,8 @@ class LoadWatch:
     def __init__(self, context: NodeContext, file: DeckFile) -> None:
         self._context = context
         self._file = file
-        self._barcodes = BarcodeCheck()
-        self._missed_at: dict[
-            int, float
-        ] = {}  # by position: when a parcel that is missing now counts as gone
+        # By position, when a parcel that is missing now counts as gone.
+        self._missed_at: dict[int, float] = {}
 
     def watch(self, pose: Pose, now: float, *, stands: bool) -> float:
         """Says when it is to be called again."""
@@ -52,16 +49,18 @@ class LoadWatch:
         return due
 
     def check_the_barcodes(self, pose: Pose) -> None:
-        """The label stays on a wrong parcel, so that its chute tells the ledger, and turns the robot away."""
-        for number, position in enumerate(self._file.deck.positions):
-            label, sensor = position.label, pose.sensor(number)
-            if not (label and label.task and sensor.load_id) or position.is_mistaken:
+        """If the vehicle reads barcodes, a load is its label's parcel only by an exact match.
+
+        The label stays on any other load, so that its chute tells the ledger, and turns the robot away.
+        """
+        deck = self._file.deck
+        for number, position in enumerate(deck.positions if pose.barcode_chars else ()):
+            label, lift = position.label, deck.lift_at(number)
+            if not (label and label.task) or position.is_mistaken or (lift and lift.action == "pick"):
                 continue
-            if self._barcodes.shows_another(position, sensor):
+            if not names_its_parcel(name := pose.sensor(number).load_id or position.load_id, label, pose):
                 remedy = "look for that parcel in a reject lane, and for its own on the belt"
-                self._context.recorder.event(
-                    "wrong_parcel", task=label.task, load_id=sensor.load_id, remedy=remedy
-                )
+                self._context.recorder.event("wrong_parcel", task=label.task, load_id=name, remedy=remedy)
                 self.note_a_doubt(number, label.task, ParcelEvidence.MISTAKEN)
 
     def note_a_doubt(self, number: int, task: str, doubt: ParcelEvidence) -> None:

@@ -239,7 +239,8 @@ class StationEnd:
         """Of an order, or of the one that has just ended."""
         if (order := self.orders.get(task)) is None:
             return self._last_moved.get(task, ParcelEvidence.NONE)
-        if order.go.has_a_rival:
+        # Only its vehicle could tell that a pick at a blind stand has got the wrong parcel.
+        if order.go.has_a_rival or (order.go.goes_by_order and order.state is not OrderState.MOVED):
             return order.evidence | ParcelEvidence.UNVOUCHED
         sight, was_waiting = self.sight(task), not (order.was_blind or order.is_refuted)
         is_seen = sight is Sight.PASSED or (sight is Sight.GONE and was_waiting)

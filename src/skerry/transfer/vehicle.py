@@ -25,7 +25,6 @@ from skerry.model.ports import (
 )
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
-from skerry.transfer.barcodes import other_name
 from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
@@ -37,6 +36,7 @@ from skerry.transfer.withdrawal import PAUSE_S, Recheck
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
 _LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
+_BARCODE_S = 5.0  # for so long, a finished pick waits in the berth for its parcel's barcode
 _NO_STATES: Sequence[VehicleState] = ()
 
 
@@ -230,6 +230,7 @@ class ChassisVehicle:
             loads=loads,
             room=room,
             rejected_loading=last_loading,
+            barcode_chars=pose.barcode_chars,
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             loads = (*loads, Load(dropped, deck.last_position, last_loading, is_lifted=True))
@@ -240,9 +241,8 @@ class ChassisVehicle:
         deck, loads = self._file.deck, []
         for number, position in enumerate(deck.positions):
             if label := position.label:
-                sensor = pose.sensor(number)
-                shown = self.end.evidence(label.task, sensor.loaded), other_name(position, sensor)
-                loads.append(Load(label, number, position.loading, *shown, bool(deck.lift_at(number))))
+                evidence = self.end.evidence(label.task, pose.sensor(number).loaded)
+                loads.append(Load(label, number, position.loading, evidence, bool(deck.lift_at(number))))
         return tuple(loads)
 
     def _recalled_to(self, pose: Pose | None) -> Cell | None:
@@ -362,13 +362,17 @@ class ChassisVehicle:
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
         end.missed_pick = lift.id if picks and pose.done and sensor.loaded is False and not end.jammed else ""
-        if pose.done and sensor.loaded is None and self._unshown_s < end.unshown_pick_waits_s:
+        waits_s = end.unshown_pick_waits_s if sensor.loaded is None else 0.0
+        if sensor.loaded is not False and deck_checks.awaits_a_barcode(deck, lift, pose):
+            waits_s = max(waits_s, _BARCODE_S)
+        if pose.done and self._unshown_s < waits_s:
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and deck_checks.has_ended_well(deck, lift, pose):
             label, dropped = (position.label, None) if picks else (None, position.label)
             ended = replace(position, label=label, load_id=sensor.load_id, has_vanished=False)
             ended = replace(ended, was_shown=position.was_shown or bool(sensor.loaded))
             self._file.note(replace(deck.with_position(lift.position, ended), lift=None, dropped=dropped))
+            self._watch.check_the_barcodes(pose)
             end.on_lift_ended()
         elif end.jammed and lift.delivers and sensor.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is

@@ -29,7 +29,6 @@ from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
 from skerry.transfer import deck_checks
-from skerry.transfer.barcodes import other_name
 from skerry.transfer.deck import Deck, DeckFile, Position
 from skerry.transfer.deck_checks import is_blind, is_missing, sensors_agree
 from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
@@ -394,7 +393,7 @@ class VehicleEnd:
             deck, number = deck.without_doubt_of(hold.task), deck.first_free
         old = deck.at(number)
         label, known = (go.deck, go) if loading else (old.label, old)
-        position = Position(label, old.load_id, others=known.others, doubt=old.doubt, loading=known.loading)
+        position = Position(label, old.load_id, doubt=old.doubt, loading=known.loading)
         action: Literal["pick", "drop"] = "pick" if loading else "drop"
         lift = Lift(hold.id.hex(), action, cell, name_of(hold.station), hold.task, position=number)
         lifting = Deck(
@@ -459,13 +458,10 @@ class VehicleEnd:
         return pose.charge >= min(battery.used(working_s) + allowance, _NEARLY_FULL)
 
     def _moved(self, go: Go) -> Ended:
-        deck, number, name = self._file.deck, self._file.deck.position_of(go.task), ""
-        is_aboard = False
-        if number is not None and self.pose and (sensor := self.pose.sensor(number)).loaded:
-            is_aboard, name = True, other_name(deck.at(number), sensor)
+        deck, number = self._file.deck, self._file.deck.position_of(go.task)
+        is_aboard = number is not None and self.pose is not None and self.pose.sensor(number).loaded
         was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
-        evidence = self.evidence(go.task, is_aboard or was_aboard)
-        return Ended(go.nonce, True, evidence=evidence, other_name=name)
+        return Ended(go.nonce, True, evidence=self.evidence(go.task, is_aboard or was_aboard))
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

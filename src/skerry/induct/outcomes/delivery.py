@@ -27,7 +27,6 @@ from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.permits import INCARNATIONS_MAX
 from skerry.model.ports import Label, NodeContext
-from skerry.model.task_id import NEWEST, TaskId
 from skerry.net.dock import AskOutcome, Outcome
 from skerry.net.wire.messages import (
     Account,
@@ -163,8 +162,6 @@ class Delivery:
         So it is if the row lists a higher number of this incarnation, which a stolen key may have put there.
         """
         if row and row.deliverable:
-            if request.other_name and (yield from self._was_saved_later(request.other_name, row)):
-                request = replace(request, evidence=request.evidence | ParcelEvidence.MISTAKEN)
             yield from self._wait_for_other_incarnations(incarnation, row)
             row = yield from self._hear_the_belt(row)
         if row is None or not self._may_carry(row, request):
@@ -206,16 +203,6 @@ class Delivery:
             if self._context.me != self._ledger.owner:
                 self._recorder.count("cleared_by_mirror")
             yield from self._grant(incarnation, request)
-
-    def _was_saved_later(self, barcode: str, than: Row) -> Generator[None, None, bool]:
-        """A mirror may have missed that task, so it first asks a read quorum."""
-        ledger, answers = self._ledger, list[None]()
-        if self._handover is None:
-            ledger.probe(str(TaskId(barcode, NEWEST, ledger.owner)), partial(answers.append, None))
-            while not answers:
-                yield
-        task = ledger.index.find(barcode)
-        return task is not None and ledger.rows[task].serial > than.serial
 
     def _as_carried(self, row: Row, request: UnloadRequest) -> Row:
         is_known = row.picked or self._belts_carrier(row) == request.robot

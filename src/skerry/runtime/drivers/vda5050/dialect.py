@@ -30,6 +30,7 @@ _READ_FROM_3 = {
     "maximumStringLengths": "maxStringLens",
     "maximumMessageLength": "msgLen",
     "maximumIdLength": "idLen",
+    "maximumLoadIdLength": "loadIdLen",
     "maximumArrayLengths": "maxArrayLens",
     "action.actionParameters": "actions.actionsParameters",
     "minimumOrderInterval": "minOrderInterval",

@@ -18,6 +18,7 @@ class _Lengths(_Part, frozen=True):
     msg_len: _Count = 0
     id_len: _Count = 0
     id_numerical_only: bool = False
+    load_id_len: _Count = 0
 
 
 class _Timing(_Part, frozen=True):

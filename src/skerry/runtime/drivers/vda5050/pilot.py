@@ -11,6 +11,7 @@ from skerry.floors.floor import Cell, Floor
 from skerry.model.orders import Order, Progress
 from skerry.model.ports import Disk, Docking, VehicleRoute
 from skerry.model.safe_speeds import SafeSpeeds
+from skerry.model.task_id import BARCODE_CHARS
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050 import diagnosis, dialect
@@ -334,11 +335,15 @@ class Pilot:
         stalled |= self._headway.is_stalled
         last_lift = (self._state and self._state.own_lift) or self._lifts.latest
         pose = Pose(self._cell, False, halted or stalled, self._charging.charge, last_lift=last_lift)
-        pose = replace(
-            pose, fumbled_lift=self._lifts.fumbled(self._state), positions=self._positions.sensed(None)
-        )
+        chars = self._writer.sheet.protocol_limits.max_string_lens.load_id_len or BARCODE_CHARS
         return replace(
-            pose, stalled=stalled, unique_load_id=self._config.unique_load_ids, load_lag_s=SENSOR_LAG_S
+            pose,
+            fumbled_lift=self._lifts.fumbled(self._state),
+            positions=self._positions.sensed(None),
+            stalled=stalled,
+            unique_load_id=self._config.unique_load_ids,
+            load_lag_s=SENSOR_LAG_S,
+            barcode_chars=chars if self._config.load_id_is_barcode else 0,
         )
 
     def _with_its_load(
