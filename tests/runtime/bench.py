@@ -118,14 +118,15 @@ class Bench:
             folder.save(folder.sign(folder.next_plan([folder.plan()]), None))
 
     def declare_vehicles(self) -> None:
-        """As `skerry plan apply` does for a stopped site whose robots' files name real vehicles."""
+        """As `skerry plan apply` does for a stopped site whose robots' files name real vehicles, with
+        `--accept blind-stand`."""
         signed = SiteFolder(self.folder).plan()
         if (
             real_kinds(self.folder, signed.site, "robot-*.toml")
             and signed.plan.settings.equipment.real != "vehicles"
         ):
             with self.editing("site") as site:
-                site.setdefault("equipment", {})["real"] = "vehicles"
+                site.setdefault("equipment", {}).update(real="vehicles", blind_stands=True)
 
     def start(self, *names: str) -> None:
         if not self._runs_a_node:
@@ -181,7 +182,7 @@ class Bench:
         return eventually(attempt)
 
     def submit(self, task: str, eject: str = "eject-0", at: str = "induct-0", **more: Any) -> httpx.Response:
-        return self.insist("POST", "/v1/tasks", at, json={"id": task, "eject": eject, **more})
+        return self.insist("POST", "/v1/tasks", at, json={"id": task, "eject": eject, "placed": True, **more})
 
     def await_state(self, task: str, *states: str, at: str = "induct-0") -> dict[str, Any]:
         def look() -> dict[str, Any] | None:

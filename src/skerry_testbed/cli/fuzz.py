@@ -20,7 +20,7 @@ from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.solid_cases import with_solid_cases
-from skerry_testbed.fuzz.stand_cases import with_stands
+from skerry_testbed.fuzz.stand_cases import with_slips, with_stands
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.fuzz.upkeep_cases import with_upkeep_cases
 from skerry_testbed.fuzz.write_off_operator import with_write_offs
@@ -81,6 +81,7 @@ def fuzz(
     Those from 800,000,000 on have controllers, orderly restarts and cut links. One is run for every four.
     Those from 900,000,000 on have slow robots and distant chutes, and one is run for every eight.
     Those from 1,000,000,000 on have stands that a person tends, and one is run for every four.
+    Those from 1,050,000,000 on have a person who swaps parcels, and one is run for every eight.
     Those from 1,100,000,000 on break drops at chutes that only count, and one is run for every sixteen.
     Those from 2,000,000,000 on give most kinds several load positions, and one is run for every two.
     """
@@ -100,6 +101,7 @@ def fuzz(
         chosen_seeds = with_upkeep_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_distant_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_stands(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_slips(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_counting_chutes(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_bundles(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):

@@ -76,7 +76,9 @@ def draw_stand_case(seed: int) -> Case:
         stations=replace(case.scenario.stations, belt="fifo" if rng.random() < 0.5 else "any"),
         drain_s=_DRAIN_FACTOR * case.scenario.drain_s,
     )
-    return dataclasses.replace(case, scenario=scenario, slow_transfers=rng.random() < 0.6 or seed in SLIP_SEEDS)
+    return dataclasses.replace(
+        case, scenario=scenario, slow_transfers=rng.random() < 0.6 or seed in SLIP_SEEDS
+    )
 
 
 class StandNemesis(BeltNemesis):

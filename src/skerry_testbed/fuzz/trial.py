@@ -37,7 +37,7 @@ from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.scanner_cases import is_replanned_with_scanners, may_stand_for_long
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS
-from skerry_testbed.fuzz.stand_cases import StandNemesis
+from skerry_testbed.fuzz.stand_cases import SLIP_SEEDS, SlipNemesis, StandNemesis, is_a_false_answer
 from skerry_testbed.fuzz.stream_witness import StreamWitness
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -53,6 +53,7 @@ _NEMESES: dict[range, type[Nemesis]] = {
     UPKEEP_SEEDS: UpkeepNemesis,
     DISTANT_SEEDS: ArrivalNemesis,
     COUNTING_SEEDS: BrokenDropNemesis,
+    SLIP_SEEDS: SlipNemesis,
 }
 
 _LINGER_S = 5
@@ -185,6 +186,8 @@ def run_trial(
             for one in violations
             if not (one.clause == "long stand" and may_stand_for_long(case.scenario, history, one.t))
         ]
+        if seed in SLIP_SEEDS:
+            violations = [one for one in violations if is_a_false_answer(one.clause, str(one))]
         failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]
         failures += [Failure("needless wait", story) for story in confirmer.needless_waits(evidence)]
         for onlooker in (site_operator, nemesis.witness, nemesis.drains):

@@ -181,7 +181,7 @@ class ChuteStates:
         self.revision += 1
 
     def has_answered(self, chute: NodeId) -> bool:
-        """Whether it has told its state since this station started, and since any silence that was forgotten."""
+        """Whether it has told its state since this station started or forgot its silence."""
         return chute in self._latest
 
     def ask(self, chute: NodeId) -> None:

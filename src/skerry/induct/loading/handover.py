@@ -48,8 +48,8 @@ _LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to com
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
 _NO_READER = (
-    "its stand can't tell which parcel {} would get, and loads nothing. Set load_id_is_barcode if the vehicle "
-    "reads barcodes, or run `skerry plan apply --accept blind-stand`"
+    "its stand can't tell which parcel {} would get, and loads nothing. Set load_id_is_barcode if the "
+    "vehicle reads barcodes, or run `skerry plan apply --accept blind-stand`"
 )
 _OUT_OF_ORDER = "its pick may have got another parcel"
 

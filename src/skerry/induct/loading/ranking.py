@@ -54,7 +54,7 @@ class Ranking:
         return Parcel(self._arrived_at(task, now), eject, overtaken=overtaken)
 
     def _overtakers(self, task: str) -> int:
-        """How many later parcels have left, by the ledger. A row is renewed so that later ones can be pruned."""
+        """How many later parcels have left. If its row has been renewed, theirs may have been pruned."""
         if (row := self._ledger.rows.get(task)) is None:
             return 0
         later = sum(other.picked and other.serial > row.serial for other in self._ledger.rows.values())
