@@ -81,6 +81,7 @@ class _Order:
     evidence: ParcelEvidence = ParcelEvidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
+    has_failed: bool = False  # its vehicle began the lift, moved nothing, and then said that it won't come
     has_missed: bool = False  # as in the latest `Begun`
     is_seen_by_a_person: bool = False  # its parcel, on the belt, since the pick has missed it
     has_others: bool = False  # aboard, so that a parcel which passes may be one of those
@@ -289,6 +290,8 @@ class StationEnd:
             return Transfer.REFUTED if verdict is Verdict.NOT_MOVED else Transfer.IN_DOUBT
         elif self.now >= order.due:
             self._send_go(order)
+        if order.has_failed and order.is_loading and order.state is OrderState.LAPSED:
+            return Transfer.FAILED
         is_expected = order.is_loading and order.calls_back and self.now < order.expected_until
         return (
             Transfer.PUT_OFF if is_expected and not self.sight(task).lacks_the_parcel else Transfer.IN_DOUBT
@@ -388,6 +391,9 @@ class StationEnd:
             case Ended(is_given_up=True) if order.go.goes_by_order:
                 order.is_given_up = True
             case Ended():
+                order.has_failed = (
+                    order.has_failed or order.state is OrderState.LIFTING
+                ) and not answer.will_come
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now
                 # With a new nonce, a recording of this answer can't displace a later ticket.

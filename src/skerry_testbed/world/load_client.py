@@ -180,7 +180,7 @@ class LoadClient:
 
     def _plan_submission(self, arrival: Arrival) -> None:
         stand = self._scenario.stand
-        is_in_hand = stand is not None and stand.put_s > 0 and not stand.has_only_readers
+        is_in_hand = bool(stand and stand.put_s and not stand.has_only_readers)
         request = Request("submit", arrival.induct, arrival.induct, arrival, is_in_hand=is_in_hand)
         self._plan(arrival.at_s, request)
 

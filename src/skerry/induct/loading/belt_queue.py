@@ -297,6 +297,8 @@ class BeltQueue:
         assert loading.has_freed_its_parcel, "the parcel may have left"
         self.parcels[loading.task], self.called_off = loading.parcel, loading.task
         loading.parcel.on_called_off(loading.sight)
+        if loading.has_failed:
+            loading.parcel.on_failed_pick(loading.robot)
         if loading.sight.lacks_the_parcel:
             self._recorder.count("parcel_absent")
             if not self._context.equipment.is_fifo:

@@ -45,12 +45,14 @@ _RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
 _LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to come back, is named as a fault
-_UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
+_NAMED_S = 900.0  # a parcel that has ended unseen or wedged is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
 _NO_READER = (
     "its stand can't tell which parcel {} would get, and loads nothing. Set load_id_is_barcode if the "
     "vehicle reads barcodes, or run `skerry plan apply --accept blind-stand`"
 )
+_NOT_PICKED = "its parcel {} could not be picked by {}: free the parcel, or mend that lift"
+_WEDGED = "its parcel {} was given up, since two robots could not pick it: take it off the belt"
 _OUT_OF_ORDER = "its pick may have got another parcel"
 
 
@@ -78,6 +80,7 @@ class HandoverControl:
         self._chutes = chutes
         self._counted_at = inf
         self._unseen, self._unseen_at = "", -inf
+        self._wedged, self._wedged_at = "", -inf
         self._refused = NOBODY  # the last robot in a berth, if it lacks the reader that the stand needs
         self._config = config
         self._berths = berths = Berths(context)
@@ -133,6 +136,9 @@ class HandoverControl:
     def _hold_ups(self) -> Iterator[str]:
         if self._refused != NOBODY and self.stand.needs_a_reader:
             yield _NO_READER.format(name_of(self._refused))
+        for task, parcel in self.parcels.items():
+            if parcel.failed_robots:
+                yield _NOT_PICKED.format(barcode_of(task), name_of(parcel.failed_robots[-1]))
         for task, stop in self.asked_of_a_person().items():
             command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head="
             advice = "its sensors can't find a parcel: if you see it on the belt, run "
@@ -143,6 +149,8 @@ class HandoverControl:
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
             if max(parcel.seen_absent_s, parcel.missing_s or 0.0) >= _LONG_S:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
+        if self._wedged:
+            yield _WEDGED.format(barcode_of(self._wedged))
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
             why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
@@ -261,8 +269,10 @@ class HandoverControl:
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
-        if now >= self._unseen_at + _UNSEEN_NAMED_S:
+        if now >= self._unseen_at + _NAMED_S:
             self._unseen = ""
+        if now >= self._wedged_at + _NAMED_S:
+            self._wedged = ""
         knows_drains = self._drains.catch_up()
         self._loadings.watch_for_a_cut(now)
         # A lost history may have called a loading off, and given its parcel to another robot.
@@ -404,6 +414,9 @@ class HandoverControl:
             self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
+            if loading.parcel.is_wedged:
+                self._wedged, self._wedged_at = loading.task, now
+                self._recorder.event("parcel_wedged", task=loading.task, remedy="take it off the belt")
 
     def _renumber_if_left_behind(self, loading: Loading, now: float) -> None:
         """A robot that has come back for a parcel, after it has taken others to a chute, begins a new trip.

@@ -88,6 +88,7 @@ class Loading:
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it
     was_put_off: bool = False  # at any time
+    has_failed: bool = False  # its vehicle has tried the pick in vain, and tries no more
     was_seen_waiting: bool = False  # by the belt, while its vehicle had not spoken of a lift
     has_waited_anew: bool = False
     unread_s: float = 0.0  # for the belt's sensor, since its carrier has got to a chute

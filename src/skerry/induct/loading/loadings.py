@@ -145,6 +145,7 @@ class Loadings:
             return
         result = self._ask_belt(loading) if loading.stage is Stage.LIFTING else Transfer.IN_DOUBT
         loading.is_put_off = result is Transfer.PUT_OFF
+        loading.has_failed = result is Transfer.FAILED
         loading.was_put_off |= loading.is_put_off
         if result is Transfer.MOVED:
             self._on(loading, Event.BELT_HAS_MOVED_IT)

@@ -46,7 +46,8 @@ class Pairing:
     def allows(self, task: str, robot: NodeId) -> bool:
         if not self._can_leave(task) or self.lacks_a_reader(robot, task):
             return False
-        return self._context.capabilities.meets(robot, self._queue.parcels[task].requires)
+        parcel = self._queue.parcels[task]
+        return self._context.capabilities.meets(robot, parcel.requires) and not parcel.is_kept_from(robot)
 
     def lacks_a_reader(self, robot: NodeId, task: str) -> bool:
         """Whether nothing would show that this robot in a berth has got this very parcel."""

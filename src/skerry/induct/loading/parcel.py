@@ -10,6 +10,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Sight
 
 _REST_MAX_S = 8.0
+_OTHERS_TRY_S = 120.0  # for so long, a parcel is kept from a robot that has failed to pick it
 
 
 class Offer(NamedTuple):
@@ -39,6 +40,8 @@ class Parcel:
     least_rank_s: float = -inf  # which is here
     overtaken: int = 0  # by so many later parcels, while it was on offer
     may_have_left: bool = False  # on a vehicle
+    failed_robots: tuple[NodeId, ...] = ()  # those that could not pick it, though the belt saw it wait
+    since_failure_s: float = 0.0
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty on end, while it was to come
     passed_by: int = 0  # so many parcels in a row that were saved after it have come to the head
@@ -50,6 +53,17 @@ class Parcel:
     @property
     def is_missing(self) -> bool:
         return self.missing_s is not None
+
+    @property
+    def is_wedged(self) -> bool:
+        """One robot's failure may be the fault of its lift, but that of a second is laid to the parcel."""
+        return len(set(self.failed_robots)) > 1
+
+    def is_kept_from(self, robot: NodeId) -> bool:
+        return robot in self.failed_robots and self.since_failure_s < _OTHERS_TRY_S
+
+    def on_failed_pick(self, robot: NodeId) -> None:
+        self.failed_robots, self.since_failure_s = (*self.failed_robots[-1:], robot), 0.0
 
     def on_called_off(self, sight: Sight) -> None:
         if sight.lacks_the_parcel:
@@ -67,6 +81,7 @@ class Parcel:
             self.missing_s += tick_s
         if self.absences:
             self.since_absent_s += tick_s
+        self.since_failure_s += tick_s
 
     def count_waiting(self, tick_s: float, *, is_put_off: bool) -> None:
         if is_put_off:
@@ -80,6 +95,6 @@ class Parcel:
         self.unvisited_s, self.put_off_s = 0.0, 0.0 if is_behind else self.put_off_s + self.unvisited_s
 
     def has_waited_in_vain(self, config: InductConfig) -> bool:
-        if max(self.missing_s or 0.0, self.seen_absent_s) >= config.give_up_s:
+        if self.is_wedged or max(self.missing_s or 0.0, self.seen_absent_s) >= config.give_up_s:
             return True
         return max(self.unvisited_s, self.put_off_s - config.standstill_max_s) >= config.no_robot_s
