@@ -10,6 +10,7 @@ from skerry.floors.layout.crossings import derive_crossings
 from skerry.model.equipment import Equipment, TrafficSettings
 from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.scanner import ScannerSettings
+from skerry.model.standing_orders import StandingOrders
 from skerry.robot.pilot import Pilot
 from skerry.runtime.drivers.vda5050.pilot import Pilot as Driver
 from skerry.runtime.piloted_vehicle import PilotedChassis
@@ -30,6 +31,7 @@ class PilotedDriver:
         beacons = SimpleNamespace(heard=lambda now: (), take_answers=list, send=lambda *_: None)
         beacons.terms = SimpleNamespace(plan=bytes(8), crossings=crossings, crawls=False)
         context = SimpleNamespace(me=0, floor=floor, equipment=EQUIPMENT, random=Random(0), recorder=Mock())
+        context.orders = StandingOrders()
         chassis = PilotedChassis(context, self.driver, Pilot(context, beacons))
         self.pursue, self.follow = chassis.pursue, chassis.follow
 

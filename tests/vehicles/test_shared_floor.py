@@ -128,8 +128,7 @@ def test_an_order_that_the_last_will_has_cancelled_gets_no_update():
     assert cancelled not in [order["orderId"] for order in robot.agv.orders[seen:]]
 
 
-@pytest.mark.parametrize("faces_away", [False, True], ids=["on a junction", "beside one"])
-def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_has_a_fault(faces_away, caplog):
+def test_a_vehicle_that_ignores_a_turn_is_stopped_before_it_sets_off_and_has_a_fault(caplog):
     class Stiff(SolidAgv):
         def point(self, node, edge):
             if "theta" in node["nodePosition"]:
@@ -141,11 +140,12 @@ def test_a_vehicle_that_turns_only_as_it_sets_off_arrives_and_has_a_fault(faces_
     join = way.index(setup.floor.ground.cell_at("join"))
     setup.start_cells, setup.equipment = [way[join - 1]], replace(setup.equipment, turn_s=3.0)
     fleet = DrivenFleet(setup, kind=Stiff)
-    robot, onward = fleet.robots[0], tuple(way[join - 1 : join + 2])
+    robot = fleet.robots[0]
     assert robot.wired.pilot.fault() is None
-    for route in (onward, onward[:0:-1])[: 1 + faces_away]:
-        robot.route = route
-        assert fleet.advance(fleet.now + 40, lambda: robot.pose.done and robot.pose.cell == robot.route[-1])
+    robot.route = tuple(way[join - 1 : join + 2])
+    fleet.advance(60)
+    assert (robot.pose.cell, robot.pose.halted, robot.pose.stalled) == (way[join], True, True)
+    assert fleet.bodies.stands_on(0, fleet.now) == way[join] and not robot.agv.nodes
     assert any("theta" in getattr(record, "why", "") for record in caplog.records)
     assert robot.wired.pilot.fault() is VehicleFault.IGNORES_TURNS
 

@@ -70,6 +70,7 @@ class Progress(Struct, frozen=True, array_like=True):
     driving: bool  # it moves or turns
     field_violated: bool  # a body is in its protective field, or in the circle that its turn would sweep
     refused: int = NO_ORDER  # the id of the last order that did not begin where it had to
+    is_held: bool = False  # a person or an emergency stop keeps it from driving, so it may be moved by hand
 
     @property
     def is_idle(self) -> bool:

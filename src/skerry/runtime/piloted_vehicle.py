@@ -46,7 +46,7 @@ class PilotedChassis:
 
     def fault(self) -> VehicleFault | None:
         fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
-        if fault in (None, VehicleFault.IGNORES_TURNS) and not (self._is_planned or self.pilot.is_confirmed):
+        if fault is None and not (self._is_planned or self.pilot.is_confirmed):
             return VehicleFault.TRAFFIC_CONTROL_NOT_IN_PLAN
         return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 
@@ -71,6 +71,8 @@ class PilotedChassis:
         pose = self._chassis.pursue(lift, now) if was_there else self._chassis.release(order, aim, now)
         if pose is None or pose.progress is None:
             return None
+        if self._ignores_turns:
+            pose = replace(pose, halted=True, stalled=True)
         is_kept = pose.halted or pose.is_at_a_door
         if not pilot.is_placed:
             pilot.place(pose.cell)
@@ -83,7 +85,8 @@ class PilotedChassis:
         # A lift may take the vehicle into another cell, and its progress then stays as it was.
         cell = pilot.stop_cell if lift and was_there and pose.progress == self._progress else pose.cell
         self._progress = pose.progress
-        pilot.step(pose.progress, cell, now, is_done=is_done, is_kept=is_kept)
+        is_held = pose.halted and not pose.stalled  # a stalled vehicle still gets its orders
+        pilot.step(replace(pose.progress, is_held=True) if is_held else pose.progress, cell, now, is_done=is_done, is_kept=is_kept)
         if lift and not was_there:  # only the order is done
             pose = replace(pose, done=False)
         if pilot.order is not order:
@@ -93,6 +96,10 @@ class PilotedChassis:
             pose = self._chassis.pursue(lift, now) or pose
         done = pose.done and self._is_at(goal)
         return replace(pose, done=done, stop_cell=pilot.stop_cell, sight=pilot.sight)
+
+    @property
+    def _ignores_turns(self) -> bool:
+        return isinstance(self._chassis, FaultFinder) and self._chassis.fault() is VehicleFault.IGNORES_TURNS
 
     def _is_at(self, goal: Cell | None) -> bool:
         return self.pilot.is_at_rest and goal in (None, self.pilot.stop_cell)

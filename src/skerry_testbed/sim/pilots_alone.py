@@ -20,6 +20,7 @@ from skerry.grants.messages import Answer, Done, Report, ThisPlan
 from skerry.grants.owner import Duties, Owner
 from skerry.model.node_names import NodeId
 from skerry.model.ports import VehicleRoute
+from skerry.model.standing_orders import StandingOrders
 from skerry.robot.pilot import Pilot
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scanner_fleet import ScannerFleet
@@ -64,6 +65,7 @@ class _Robot:
         context = SimpleNamespace(
             me=self.number, floor=setup.floor, equipment=setup.equipment, random=fleet.rng, recorder=recorder
         )
+        context.orders = fleet.orders
         self.pilot = Pilot(cast(Any, context), cast(Any, self))
         self.pilot.place(fleet.bodies.cell(self.number, fleet.now))
         fleet.bodies.release(self.number, self.pilot.order, fleet.now)
@@ -116,6 +118,7 @@ class PilotedFleet:
         self.log = self.bodies.log
         self.changed: set[NodeId] = set()
         """Those whose navigators have news. The caller empties it."""
+        self.orders = StandingOrders()
         self.counts: Counter[str] = Counter()
         self.buckets: defaultdict[tuple[int, int], dict[_Robot, None]] = defaultdict(dict)
         radios = (*floor.induct_ids, *floor.eject_ids) if air.has_owners else ()

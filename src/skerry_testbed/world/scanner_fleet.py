@@ -118,6 +118,30 @@ class ScannerFleet:
         vehicle.cancel_for(Order(NO_ORDER))
         self._wake(vehicle)
 
+    def hold(self, robot: NodeId, on: bool, now: float) -> None:
+        """A person presses or releases its emergency stop."""
+        vehicle = self.vehicle(robot, now)
+        vehicle.is_held = on
+        self.changed.add(robot)
+        self._wake(vehicle)
+
+    def push(self, robot: NodeId, cell: Cell, off: complex, heading: float, now: float) -> bool:
+        """A person moves a vehicle that stands to so far off a cell's middle, if others can stop for it."""
+        now, vehicle, square = self.advance(now), self.vehicles[robot], self._square_on(cell, _NONE)
+        square.x, square.y = square.x + off.real, square.y + off.imag
+        self._squares.remove(vehicle)
+        if is_moved := not (vehicle.speed or vehicle.turning) and self._has_room(square):
+            self._take_away(vehicle, vehicle.writer, now)
+            vehicle.free_its_cells(now)
+            vehicle.face(heading)
+            vehicle.push_to(square.x, square.y, cell)
+            vehicle.hold(cell, now)
+            vehicle.writer.stands(now)
+            self.changed.add(robot)
+            self._wake(vehicle)
+        self._squares.put(vehicle)
+        return is_moved
+
     def tow(self, robot: NodeId, now: float) -> None:
         """Takes a vehicle off the floor."""
         self.cancel(robot, now)
@@ -223,7 +247,7 @@ class ScannerFleet:
                 self._move(vehicle, tick)
             if not (vehicle.speed or vehicle.turning):
                 self._rest(vehicle, self._tick * self._tick_s)
-            if vehicle.base and vehicle.blocker is None:
+            if vehicle.base and vehicle.blocker is None and (vehicle.speed or not vehicle.is_held):
                 self._wake(vehicle)
         if self._to_block:
             self._place_obstacles(self._tick * self._tick_s)

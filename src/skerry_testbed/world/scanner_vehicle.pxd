@@ -23,7 +23,7 @@ cdef class ScannerVehicle(Square):
     cdef public list base
     cdef public object order, refused
     cdef public long long passed, released, passed_cell, free_tick
-    cdef public bint cancelling, driving, violated, tripped
+    cdef public bint cancelling, driving, violated, tripped, is_held
     cdef public Square blocker
     cdef object _rng
     cdef double _along, _next_speed, _step, _spin, _error_x, _error_y, _drift_x, _drift_y, _drift_left_m
@@ -32,7 +32,7 @@ cdef class ScannerVehicle(Square):
 
     @cython.locals(edge=Edge, off=double)
     cpdef decide(self, Squares squares, long long tick)
-    @cython.locals(edge=Edge, was=double, is_at_the_end=bint, stopping_m=double)
+    @cython.locals(edge=Edge, was=double, is_at_the_end=bint, is_kept=bint, stopping_m=double)
     cpdef double move(self, long long tick)
     @cython.locals(before=Edge, edge=Edge)
     cdef _add_edge(self, to, long long number_offset)

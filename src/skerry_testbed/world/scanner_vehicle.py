@@ -78,6 +78,8 @@ class ScannerVehicle(Square):
         self.passed_cell: Cell = 0
         """That of the last point that it has reached."""
         self.cancelling = self.driving = self.violated = self.tripped = False
+        self.is_held = False
+        """By its emergency stop. It brakes, keeps its base, and may be moved by hand."""
         self.free_tick = 0
         """It neither turns nor starts before this, because it is loading or unloading."""
         self.blocker: Square | None = None
@@ -94,13 +96,19 @@ class ScannerVehicle(Square):
     def progress(self) -> Progress:
         speed = -self.speed if self.base and self.base[0].in_reverse else self.speed
         pose = self.believed_x, self.believed_y, remainder(self.heading, tau), speed
-        return Progress(
-            self.order, self.passed, self.released, *pose, self.driving, self.violated, self.refused
-        )
+        flags = self.driving, self.violated, self.refused, self.is_held
+        return Progress(self.order, self.passed, self.released, *pose, *flags)
 
     def place(self, x: float, y: float, cell: Cell) -> None:
         self.believed_x, self.believed_y, self.passed_cell = x, y, cell
         self.x, self.y = x + self._error_x, y + self._error_y
+
+    def push_to(self, x: float, y: float, cell: Cell) -> None:
+        """It knows where it is, and would drive from there straight to the next point of its base."""
+        self.place(x, y, cell)
+        edges, self.base, self._along = self.base, [], 0.0
+        for edge in edges:
+            self._add_edge(edge.to, edge.number - self.released)
 
     def extend(self, point: Point) -> None:
         """Adds the next point to its base."""
@@ -122,7 +130,8 @@ class ScannerVehicle(Square):
         """Looks, and chooses this tick's move."""
         self._step = self._spin = self._next_speed = 0.0
         self.blocker = None
-        if not self.base or (self.cancelling and not (self.speed or self.turning)):
+        self.turning &= not (self.cancelling or self.is_held)
+        if not self.base or ((self.cancelling or self.is_held) and not self.speed):
             return
         edge = self.base[0]
         if not self.speed and tick < self.free_tick:
@@ -152,7 +161,8 @@ class ScannerVehicle(Square):
         self.driven_m += self._step
         self._drift(self._step)
         is_at_the_end = self._along >= edge.length - _ROUNDING if edge.length else False
-        if not (edge.length or self.turning or self.cancelling or self.blocker) and tick >= self.free_tick:
+        is_kept = self.cancelling or self.is_held or tick < self.free_tick
+        if not (edge.length or self.turning or self.blocker or is_kept):
             is_at_the_end = True
         while is_at_the_end:
             del self.base[0]
@@ -171,7 +181,7 @@ class ScannerVehicle(Square):
         stopping_m = self.build.stopping_m(self.speed)
         self.stop_x, self.stop_y = edge.dx * stopping_m, edge.dy * stopping_m
         self.driving = bool(self.base) and (
-            bool(self._step or self._spin) or not (self.blocker or self.tripped)
+            bool(self._step or self._spin) or not (self.blocker or self.tripped or self.is_held)
         )
         if not self.base:
             self.violated = False
@@ -201,7 +211,7 @@ class ScannerVehicle(Square):
             if later.limit < wanted:  # it is down to the limit a tick early, since it can brake only by ticks
                 wanted = self._before(to_stop_m - later.limit * tick_s, later.limit, wanted)
             to_stop_m += later.length
-        wanted = 0.0 if self.cancelling else self._before(to_stop_m, 0.0, wanted)
+        wanted = 0.0 if self.cancelling or self.is_held else self._before(to_stop_m, 0.0, wanted)
 
         front_m = _REAR_M if edge.in_reverse else build.front_m
         gap = squares.gap(self, edge.dx, edge.dy, build.side_m, front_m + horizon_m)

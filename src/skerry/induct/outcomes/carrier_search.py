@@ -18,7 +18,7 @@ _ASK_EVERY_S = 10.0
 
 def is_on_its_way(report: RobotReport) -> bool:
     is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
-    can_drive = report.fault in (None, VehicleFault.BLOCKED, VehicleFault.IGNORES_TURNS)
+    can_drive = report.fault in (None, VehicleFault.BLOCKED)
     return is_busy and can_drive and report.activity is not Activity.FLAT
 
 

@@ -93,7 +93,7 @@ class Pilot:
     @property
     def is_at_rest(self) -> bool:
         """The vehicle has carried out `order`, and stands on the middle of `stop_cell`."""
-        return self._base.is_over
+        return self._base.is_over and not self._standstills.is_between
 
     @property
     def stop_cell(self) -> Cell:
@@ -119,22 +119,27 @@ class Pilot:
 
     def step(self, progress: Progress, cell: Cell, now: float, *, is_done: bool, is_kept: bool) -> None:
         """`cell` is the one that the vehicle is nearest to. It `is_done` if the chassis has nothing left of
-        `order` to carry out, and `is_kept` by an emergency stop, a door or an elevator."""
+        `order` to carry out, and `is_kept` by a door, an elevator or a fault."""
         base, alarm, standstills = self._base, self._alarm, self._standstills
         alarm.now, alarm.due = now, now + _RESTING_S
         self._passages.listen()
         if progress != self._progress:
             self._observe(progress)
-        standstills.step(cell, progress, is_done=is_done, is_kept=is_kept)
-        if base.limits.floor.tracks and (self._wanted or standstills.is_held_up) and not is_kept:
-            standstills.make_room(cell, progress, is_in_the_way=self._is_in_the_way(cell, progress))
-        is_ready = (base.is_over or base.order.points) and not standstills.backs
+        if must_stand := progress.is_held or self._is_paused(cell, progress):
+            standstills.stand(cell, progress, is_done=is_done, is_held=progress.is_held)
+        else:
+            standstills.step(cell, progress, is_done=is_done, is_kept=is_kept)
+            if base.limits.floor.tracks and (self._wanted or standstills.is_held_up) and not is_kept:
+                standstills.make_room(cell, progress, is_in_the_way=self._is_in_the_way(cell, progress))
+        is_ready = (base.is_over or base.order.points) and not (standstills.backs or must_stand)
         spare_s = self._release(cell, progress) if is_ready else inf
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf
         is_free = self._is_free if self._wanted else not standstills.barred_before
         if spare_s < _ASKS_S and (is_free or not (base.limits.floor.tracks or standstills.barred_before)):
             self._passages.ask()
+        elif must_stand:
+            self._passages.withdraw()
         else:
             self._passages.do_without()
         base.send()
@@ -146,6 +151,14 @@ class Pilot:
             self._beacons.send(
                 packed(self._intent(cell, progress, spare_s), now), self._passages.report(), now
             )
+
+    def _is_paused(self, cell: Cell, progress: Progress) -> bool:
+        """By an operator. A vehicle that stands between two cells is paused if either of them is."""
+        orders, base = self._context.orders, self._base
+        if not orders.has_a_pause:
+            return False
+        cells = base.ends_of_its_step(cell, progress) if not progress.driving else (cell,)
+        return orders.fleet_is_paused or any(one in orders.paused_cells for one in cells)
 
     def _limits(self) -> Limits:
         return limits_of(self._context.floor, self._context.equipment, self._beacons.terms.crossings)

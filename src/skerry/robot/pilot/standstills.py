@@ -35,6 +35,8 @@ class Standstills:
     def __init__(self, context: NodeContext, base: Base, passages: Passages, alarm: Alarm) -> None:
         self.is_held_up = False
         """It has been barred on a middle for a while, with one step released."""
+        self.is_between = False
+        """It has no order left, and is on no middle, because it has to stand."""
         self.backs = False
         """It is backing up, or will once the vehicle has cancelled its order."""
         self.barred_before: dict[Cell, float] = {}
@@ -63,8 +65,21 @@ class Standstills:
         elif self.barred_since == inf or self.moved_at == now:
             self.barred_since, self._patience = now, self._context.random.uniform(*_PATIENCE)
 
+    def stand(self, cell: Cell, progress: Progress, *, is_done: bool, is_held: bool) -> None:
+        """In place of `step`, while no order may start the vehicle. One that is not held may drive out its
+        base. But if it is barred it loses that, or it would start when its way is cleared."""
+        base = self._base
+        if base.is_over:
+            behind, ahead = base.ends_of_its_step(cell, progress)
+            self.is_between, self.backs = behind != ahead, False
+            base.way = base.onward_from(cell)
+            return
+        has_to_end = base.order.points and (is_held or self._alarm.is_past(self.barred_since + _BARRED_S))
+        if has_to_end or (is_done and self._alarm.is_past(self._cancelled_at + _RETRY_S)):
+            self.cancel()
+
     def step(self, cell: Cell, progress: Progress, *, is_done: bool, is_kept: bool) -> None:
-        alarm = self._alarm
+        alarm, self.is_between = self._alarm, False
         if self._base.is_over:
             self._find_the_way(cell, progress)
         elif is_done:
@@ -98,7 +113,7 @@ class Standstills:
             self._makes_room_at = now + self._context.random.uniform(*_MAKES_ROOM_AFTER_S)
         elif (
             self._alarm.is_past(self._makes_room_at)
-            and (behind := base.cell_behind(cell, progress)) is not None
+            and (behind := self._cell_behind(cell, progress)) is not None
         ):
             self._back_away_from(cell)
             base.way = [behind, *base.way]
@@ -136,7 +151,11 @@ class Standstills:
         """For a vehicle that has backed onto this cell, and is to go on."""
         goes_on = self.backs and self._cells_back > 0 and clearance_of(self._base.limits).is_tight(cell)
         self._cells_back -= 1
-        return self._base.cell_behind(cell, progress) if goes_on else None
+        return self._cell_behind(cell, progress) if goes_on else None
+
+    def _cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
+        behind = self._base.cell_behind(cell, progress)
+        return None if behind in self._context.orders.paused_cells else behind
 
     def _let_the_other_go(self, cell: Cell) -> None:
         now = self._alarm.now

@@ -16,6 +16,7 @@ Those of an edge are on each part of it, except that one which stops the vehicle
 import cmath
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import cast
 
 from msgspec.structs import replace
@@ -30,6 +31,7 @@ from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import Body, Writer
 
 _LEAST_M = 0.002  # a shorter edge has no direction
+_ASTRAY_M = 0.3  # from its order's edges. A vehicle that rolls through a bend stays nearer
 
 
 class BaseOrder:
@@ -49,6 +51,8 @@ class BaseOrder:
         """The vehicle has shown it, and has shown its latest update."""
         self.passed = self.shown = self.sent = 0
         """The numbers of the last points that the vehicle has reached, has shown, and has been sent."""
+        self.turn_rad: float | None = None
+        """The angle of the turn on the spot with which its last message ends, if that ends with one."""
         self.message: Body = {}
         self._chart, self._writer = chart, writer
         self._update_id = -1
@@ -68,10 +72,17 @@ class BaseOrder:
         """Of what is left of it."""
         return [node.cell for node in self._nodes.values()]
 
-    def has_missed_its_turn(self, state: State) -> bool:
-        """It has reported a last node that says which way to face, and faces another."""
-        is_there = state.order_id == self.id and self.passed == self.sent and not state.driving
-        return is_there and not faces(state, self._nodes[self.sent])
+    def faces_as_told(self, state: State) -> bool:
+        """By the last node that has been sent."""
+        return faces(state, self._nodes[self.sent])
+
+    def is_astray(self, state: State) -> bool:
+        """Whether the vehicle is off the edges that it has yet to drive. An elevator changes the map."""
+        nodes = list(self._nodes.values())
+        if state.at_m is None or len(nodes) < 2 or len({node.map_id for node in nodes}) > 1:
+            return False
+        edges = pairwise(at_m_of(node) - state.at_m for node in nodes)
+        return all(_distance_m(*ends) > _ASTRAY_M for ends in edges)
 
     def on_state(self, state: State) -> None:
         """A vehicle may still give the last node of its previous order, so that alone proves nothing."""
@@ -124,6 +135,8 @@ class BaseOrder:
             if len(edges) > 1 and not self._writer.fits(self.message):
                 del nodes[-1], edges[-1]
                 break
+            turn_rad = (self.turn_rad or 0.0) + math.remainder(heading - self._heading, math.tau)
+            self.turn_rad = None if point.facing_rad is None else turn_rad
             self.sent, self._last_node, self._heading, self._track = self.sent + 1, nodes[-1], heading, track
             self._nodes[self.sent], self._cell = end, point.cell
         for part in (*nodes, *edges):
@@ -168,3 +181,9 @@ class BaseOrder:
             min_height_m=track.min_height_m,
             max_height_m=track.max_height_m,
         )
+
+
+def _distance_m(start: complex, end: complex) -> float:
+    """From the origin to the edge between these two places."""
+    share = (-start / (end - start)).real if end != start else 0.0
+    return abs(start + min(max(share, 0.0), 1.0) * (end - start))

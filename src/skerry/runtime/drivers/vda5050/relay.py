@@ -2,7 +2,11 @@
 
 It releases just the pilot's points, and never finds a way of its own. If the vehicle loses an order, refuses
 it or has it cancelled, the order counts as *lost*: it gets no update, and the pilot cancels it and begins
-another where the vehicle stands.
+another where the vehicle stands. An order is also lost once its vehicle has been held or moved by hand, since
+its limits and grants are safe only for a vehicle that drives it from point to point.
+
+A vehicle has to show that it turns on the spot when it is told to. Until it has, it gets no point that lies
+beyond a turn. One that has failed to turn gets no order any more.
 
 A cancel is confirmed only by a state in which the vehicle stands with nothing to do, and which shows that
 cancel or a request that was sent later. Messages reach a vehicle in order or never, since they all take one
@@ -57,17 +61,26 @@ class Relay:
         self._speed_m_s = 0.0
         self._stood_as, self._stands_since = (0j, 0.0, 0, False), -math.inf
         self._sets_off_until = -math.inf
+        self._has_turned = False  # as it was told to
+        self._missed_at = math.inf  # since when it has shown a turn as done, and faces another way
+        self._rests_at: tuple[complex, float] | None = None  # its place and heading, since it last drove
+        self._was_moved = False  # from there
+        self._was_held = False  # in its last state
+        self._has_shown_all = False  # of the orders that have been sent
 
     @property
     def awaits_an_answer(self) -> bool:
         is_unshown = self.sent is not None and not (self.sent.is_up_to_date or self._is_lost)
-        return is_unshown or (self._is_a_cancel and self._taken != self._id)
+        return is_unshown or self._missed_at < math.inf or (self._is_a_cancel and self._taken != self._id)
 
     def take(self, order: Order) -> None:
         """It must be given every order, also while the vehicle is away."""
         if order.id != self._id:
             self._id, self._is_a_cancel, self._is_lost = order.id, not order.points, False
             self.sent, self._unsent, self._cancelled_at, self._cancel_id = None, [], math.inf, ""
+            self._missed_at = math.inf
+            if order.points:  # it begins where the vehicle is now
+                self._rests_at, self._was_moved = None, False
             self._cancels.begin_anew()
         known = (self.sent.sent + 1 if self.sent else 0) + len(self._unsent)
         if not self._is_lost:
@@ -80,6 +93,7 @@ class Relay:
 
     def on_state(self, state: State, now: float) -> None:
         self._measure(state, now)
+        self._notice_a_person(state)
         if not (sent := self.sent):
             return
         was_idle, shown, passed = sent.passed == sent.shown, sent.shown, sent.passed
@@ -87,9 +101,10 @@ class Relay:
         if sent.is_taken:
             self._taken, self._passed, self.failures = self._id, sent.passed, 0
             self.cells = sent.cells
-            if sent.has_missed_its_turn(state):
-                self.ignores_turns = True
-                self._writer.left_out.add("it ignores a node's theta, so it may touch another as it turns")
+            self._has_shown_all = sent.is_up_to_date and self._sendings.count <= 1
+            self._was_moved |= sent.is_astray(state)
+            self._is_lost |= self._was_moved
+            self._judge_its_turn(sent, state, now)
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
         if was_idle and sent.shown > shown:
@@ -112,28 +127,32 @@ class Relay:
             self._cancel(state, now)
         elif self._is_lost:
             return True
-        elif state.takes_orders and self._writer.may_order(now):
+        elif state.takes_orders and not self.ignores_turns and self._writer.may_order(now):
             if sent:
                 self._update(sent, state, now)
             elif unplugging:
                 self._begin(state, unplugging(), now)
         is_whole = sent is not None and sent.is_up_to_date and not self._unsent
-        return is_whole and not state.is_busy and self._passed == (sent and sent.sent)
+        return is_whole and not state.is_busy and self._confirmed == (sent and sent.sent)
 
     def progress(self, state: State, now: float) -> Progress:
         sent, at_m = self.sent, self._chart.on_the_floor(state.at_m or 0j)
         sent = sent if sent and sent.is_taken else None
         released = sent.shown if sent else self._passed
         driving = state.driving and (sent is None or state.order_id == sent.id)
-        if self._passed < released:
+        if self._missed_at < math.inf:
+            driving = True
+        elif self._passed < released:
             is_stuck = self._polling.heard_at >= self._stands_since + _STANDING_S
             driving = (driving and not is_stuck) or now < self._sets_off_until
             driving &= not state.has_a_protective_stop
         else:  # the order is not over while a door opens
             driving |= self.is_at_a_door(state)
         pose = at_m.real, at_m.imag, state.theta, self._speed_m_s if driving else 0.0
-        violated = state.has_a_protective_stop
-        return Progress(self._taken, self._passed, released, *pose, driving, violated, self._refused)
+        violated, is_held = state.has_a_protective_stop, state.is_held or self.ignores_turns
+        return Progress(
+            self._taken, self._confirmed, released, *pose, driving, violated, self._refused, is_held
+        )
 
     def progress_on(self, cell: Cell, heading_rad: float) -> Progress:
         """For a vehicle that the pilot must not move. To the pilot it stands on this cell's middle."""
@@ -141,9 +160,42 @@ class Relay:
         pose = at_m.real, at_m.imag, heading_rad, 0.0
         return Progress(self._taken, self._passed, self._passed, *pose, False, False, self._refused)
 
+    @property
+    def _confirmed(self) -> int:
+        """The last point that it has passed. A turn counts only once the vehicle faces that way."""
+        return self._passed - (self._missed_at < math.inf)
+
+    def _notice_a_person(self, state: State) -> None:
+        if state.driving and not state.is_held:
+            self._rests_at, self._was_moved = None, False
+        elif self._rests_at is None:
+            self._rests_at = None if state.driving or state.at_m is None else (state.at_m, state.theta)
+        elif state.at_m is None or abs(state.at_m - self._rests_at[0]) > ON_A_POINT_M:
+            self._was_moved = True
+        elif state.is_held:
+            self._was_moved |= abs(math.remainder(state.theta - self._rests_at[1], math.tau)) > FACING_RAD
+        self._is_lost |= state.is_held or self._was_moved
+        if self._was_held and not state.is_held:
+            self._cancels.begin_anew()
+        self._was_held = state.is_held
+
+    def _judge_its_turn(self, sent: BaseOrder, state: State, now: float) -> None:
+        """A vehicle may report a node just before it turns on it."""
+        if self._is_lost or sent.passed < sent.sent or sent.turn_rad is None:
+            self._missed_at = math.inf
+        elif sent.faces_as_told(state):
+            self._missed_at = math.inf
+            self._has_turned |= abs(math.remainder(sent.turn_rad, math.tau)) > 2 * FACING_RAD
+        elif state.driving or self._missed_at == math.inf:
+            self._missed_at = now
+        elif now >= self._missed_at + _AT_THE_END_S:
+            self.ignores_turns = self._is_lost = True
+            self._writer.left_out.add("it ignores a node's theta, so it could touch another as it turns")
+
     def _see_to_the_cancel(self, state: State, now: float) -> bool:
         is_shown = any(one.action_id == self._cancel_id for one in state.own(Kind.CANCEL))
         is_read = is_shown or self._polling.echoed_up_to > self._cancelled_at
+        is_read |= self._has_shown_all and not state.is_automatic  # such a mode may be sent no cancel
         if is_read and not (state.is_busy or state.is_doing(Kind.CANCEL)):
             self._taken, self._passed, self.failures = self._id, 0, 0
             return True
@@ -152,9 +204,11 @@ class Relay:
         return False
 
     def _cancel(self, state: State, now: float) -> None:
-        """A cancel ends some vehicles' pause."""
-        if state.is_automatic and not state.paused and self._cancels.take(now):
-            self.failures += self._cancels.count > 1 and not state.is_doing(Kind.CANCEL)
+        """A cancel ends some vehicles' pause, and the standard allows it in few modes. But a vehicle that
+        has been moved must not go on with its order when it is released."""
+        is_allowed = (state.is_automatic or state.operating_mode == "INTERVENED") and not state.paused
+        if (is_allowed or (self._was_moved and state.node_states)) and self._cancels.take(now):
+            self.failures += self._cancels.count > 1 and not (state.is_doing(Kind.CANCEL) or state.is_held)
             self._cancel_id = self._writer.send_instant(Kind.CANCEL)
             self._cancelled_at = min(self._cancelled_at, now)
             self._polling.on_sent(self._cancel_id, now)
@@ -191,11 +245,23 @@ class Relay:
 
     def _extend(self, sent: BaseOrder, state: State, now: float) -> None:
         before, loaded = sent.sent, self._lifts.was_a_pick if state.loads is None else bool(state.loads)
-        if sent.extend(self._unsent, self.speeds.top_m_s, loaded=loaded):
+        if (points := self._next_points(sent)) and sent.extend(points, self.speeds.top_m_s, loaded=loaded):
             del self._unsent[: sent.sent - before]
+            self._has_shown_all = False
             self._sendings.begin_anew()
             self._sendings.take(now)
             self._writer.send_order(sent.message, now)
+
+    def _next_points(self, sent: BaseOrder) -> Sequence[Point]:
+        """Those that may be sent now."""
+        if self._missed_at < math.inf:
+            return ()
+        is_turning = sent.turn_rad is not None and sent.passed < sent.sent
+        for place, point in enumerate(() if self._has_turned else self._unsent):
+            if is_turning and point.facing_rad is None:
+                return self._unsent[:place]
+            is_turning = point.facing_rad is not None
+        return self._unsent
 
     def _measure(self, state: State, now: float) -> None:
         """`velocity` is optional, so the speed may have to come from two positions."""
