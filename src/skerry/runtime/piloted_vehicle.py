@@ -71,6 +71,7 @@ class PilotedChassis:
         pose = self._chassis.pursue(lift, now) if was_there else self._chassis.release(order, aim, now)
         if pose is None or pose.progress is None:
             return None
+        progress = pose.progress
         if self._ignores_turns:
             pose = replace(pose, halted=True, stalled=True)
         is_kept = pose.halted or pose.is_at_a_door
@@ -86,7 +87,13 @@ class PilotedChassis:
         cell = pilot.stop_cell if lift and was_there and pose.progress == self._progress else pose.cell
         self._progress = pose.progress
         is_held = pose.halted and not pose.stalled  # a stalled vehicle still gets its orders
-        pilot.step(replace(pose.progress, is_held=True) if is_held else pose.progress, cell, now, is_done=is_done, is_kept=is_kept)
+        pilot.step(
+            replace(progress, is_held=True) if is_held else progress,
+            cell,
+            now,
+            is_done=is_done,
+            is_kept=is_kept,
+        )
         if lift and not was_there:  # only the order is done
             pose = replace(pose, done=False)
         if pilot.order is not order:
