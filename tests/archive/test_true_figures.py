@@ -63,7 +63,7 @@ def test_a_wrong_date_on_every_clock_deletes_nothing(path):
 
 
 def test_a_run_that_names_no_period_keeps_the_one_that_was_last_given(path):
-    """Bug 4401."""
+    """Bug 4241."""
     with writing(path) as writer:
         assert [writer.keep_ms(ms) // DAY_MS for ms in (None, 365 * DAY_MS)] == [120, 365]
     with writing(path) as writer:

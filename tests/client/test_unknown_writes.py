@@ -615,3 +615,18 @@ def test_a_call_about_every_belt_names_a_station_that_the_file_lacks(tmp_path, a
     list_stations(tmp_path, 0)
     answers["induct-0"], hub = answer, Client(tmp_path, patience_s=0)
     assert hub.at_risk().unanswered == hub.prioritise_destination("LEEDS", 9).unanswered == ["induct-1"]
+
+
+@pytest.mark.parametrize("call", [lambda hub, robots: hub.send(robots, "workshop"), Client.release])
+def test_an_order_for_several_robots_is_refused_only_if_it_has_changed_none(hub, answers, call):
+    """Bug 4222."""
+
+    def answer(request):
+        done = httpx.Response(200, json={"detail": "done"}, headers={STAMP_HEADER: "a stamp"})
+        return 422 if "robot-9" in request.url.path else done
+
+    answers |= dict.fromkeys(hub.inducts, answer)
+    with pytest.raises(Refused):
+        call(hub, ["robot-9", "robot-0"])
+    with pytest.raises(Unknown, match="done only for robot-0"):
+        call(hub, ["robot-0", "robot-9"])

@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 from skerry.api_schema import Drain, Evacuation, FloorPlan, Task, TaskPage
 from skerry.client.batches import Batches, Redirection, Submission, change_of
 from skerry.client.cutoffs import AtRisk, Raised, at_risk, raise_priority
-from skerry.client.orders import HEARD_WITHIN_S, Heard, pause_path, who_has_heard
+from skerry.client.orders import HEARD_WITHIN_S, Heard, one_by_one, pause_path, who_has_heard
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.replies import NO_ANSWER, Refused, Reply, Unknown
 from skerry.client.search import Found, search
@@ -230,14 +230,14 @@ class Client:
         self._order("DELETE", pause_path(place))
 
     def send(self, robots: Names, place: str) -> None:
-        """Drains robots, which then park in a place. `Refused` with 409: it has no room for the next one."""
-        for robot in self._robots(robots):
-            self._order("PUT", f"/v1/nodes/{robot}/place", {"place": place})
+        """Drains robots, which then park in a place. `Refused` with 409: it has no room for the first one."""
+        one_by_one(
+            self._robots(robots), lambda one: self._order("PUT", f"/v1/nodes/{one}/place", {"place": place})
+        )
 
     def release(self, robots: Names) -> None:
         """Puts robots back in service, whether they were sent to a place or only drained."""
-        for robot in self._robots(robots):
-            self.drain(robot, False)
+        one_by_one(self._robots(robots), partial(self.drain, on=False))
 
     def who_has_heard(self, robots: Names | None = None, wait_s: float = HEARD_WITHIN_S) -> Heard:
         """Waits for these robots, or all, to report that they follow the orders that are now in force."""

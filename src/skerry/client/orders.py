@@ -1,12 +1,13 @@
 """Gives the fleet its orders, and finds out which robots have heard them."""
 
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from urllib.parse import quote
 
 from msgspec import Struct
 
-from skerry.client.replies import Unknown
+from skerry.client.alarms import some_of
+from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Robot
 from skerry.client.status_poller import StatusPoller
 from skerry.client.transport import Transport
@@ -30,6 +31,17 @@ def pause_path(place: str | None) -> str:
     if not place.strip(".") or "/" in place:
         raise BadInput(f"{place!r:.80}: expected the name of one of the plan's places")
     return f"/v1/places/{quote(place, safe='', errors='surrogatepass')}/pause"
+
+
+def one_by_one(robots: Sequence[str], order: Callable[[str], object]) -> None:
+    """`Refused` means that nothing has changed. So a refusal of any robot but the first raises `Unknown`."""
+    for done, robot in enumerate(robots):
+        try:
+            order(robot)
+        except Refused as refusal:
+            if not done:
+                raise
+            raise Unknown(f"it was done only for {some_of(robots[:done])}. {robot} got {refusal}") from None
 
 
 def who_has_heard(

@@ -1,7 +1,7 @@
-# 4401. A run by hand cut the archive short
+# 4241. A run by hand cut the archive short
 
 ## How it showed
-It was found by the tester of records. It was a lead from reading: one `skerry archive --once` would cut an archive of 365 days to 120.
+It was found by the tester of the operator's tools. One `skerry archive --once` cut an archive of 365 days to 120.
 
 ## Cause
 `--keep-days` was not stored, and had a default.
