@@ -39,18 +39,22 @@ class StandWorker:
     def _add(self, at_the_front: bool = False) -> None:
         eject, now = self._dice.choice(self._site.nodes("eject")), datetime.now(UTC).isoformat()
         parcel = self._warehouse.parcel(self._station, eject, scanned_at=now)
+        with self._hall.lock:
+            self._stand.append(parcel)
         while self._writer.submit(parcel) in (*UNKNOWN, *NEEDS_STAMP):
             pass
-        if parcel.saved and not parcel.ended:
-            with self._hall.lock:
-                self._placed.append(parcel)
-                self._stand.append(parcel)
-                if at_the_front:
-                    self._stand.insert(0, self._stand.pop())
-                    self._site.record.add("misplaced", tasks=[one.name for one in self._stand])
-                elif len(self._stand) > 1 and self._dice.random() < self._slips:
-                    self._stand[-2:] = parcel, self._stand[-2]
-                    self._site.record.add("misplaced", tasks=[one.name for one in self._stand[-2:]])
+        if not parcel.saved:
+            self._take_off(parcel.barcode)
+            return
+        with self._hall.lock:
+            self._placed.append(parcel)
+            is_last_of_several = len(self._stand) > 1 and self._stand[-1] is parcel
+            if at_the_front and self._stand[-1:] == [parcel]:
+                self._stand.insert(0, self._stand.pop())
+                self._site.record.add("misplaced", tasks=[one.name for one in self._stand])
+            elif is_last_of_several and self._dice.random() < self._slips:
+                self._stand[-2:] = parcel, self._stand[-2]
+                self._site.record.add("misplaced", tasks=[one.name for one in self._stand[-2:]])
 
     def _cancel(self, parcel: Parcel) -> None:
         if self._writer.insist(parcel.cancel()) == 200 and self._dice.random() < 0.5:

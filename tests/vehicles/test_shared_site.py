@@ -29,7 +29,7 @@ def open_the_hall(site, request, rows, starts):
     start_broker(site, port := own_address()[1])
     with site.editing("site") as config:
         config["handling_s"] = 1.0
-        config["equipment"] = DATA_SHEET | {"traffic": {}}
+        config["equipment"] = DATA_SHEET | {"traffic": {}, "blind_stands": True}
         config["radio"].setdefault("eject_radios", False)
     for number in range(len(starts)):
         own = {"serial_number": f"agv-{number}", "speed_m_s": 1.5, "load_sensor": True}
@@ -141,8 +141,8 @@ def test_a_running_trial_becomes_real_and_no_vehicle_moves_before_that(tmp_path,
         assert not any(agv.got for agv in hall.agvs.values())
 
         with site.editing("site") as config:
-            config["equipment"], config["radio"]["eject_radios"] = DATA_SHEET, False
-        skerry("plan", "apply", "--site", site.folder, "--yes", "--patience", 5)
+            config["equipment"], config["radio"]["eject_radios"] = DATA_SHEET | {"blind_stands": True}, False
+        skerry("plan", "apply", "--site", site.folder, "--yes", "--patience", 5, "--accept", "blind-stand")
         eventually(lambda: "site_is_real" in site.log("induct-0"))
         site.start("robot-0", "robot-1")
         eventually(lambda: skerry("plan", "apply", "--site", site.folder, "--yes").returncode == 0)
