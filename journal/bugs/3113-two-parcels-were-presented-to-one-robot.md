@@ -18,7 +18,8 @@ In both test worlds a pick now gets the parcel that was presented first.
 `test_a_robot_whose_order_was_lost_is_presented_no_second_parcel` in `tests/runtime/test_transfers.py`. The stories that gave a robot a second parcel at the same belt now give it one at another belt.
 
 ## Cost
-That robot gets nothing else at that belt until the doubt ends. A vehicle that ignores its picks is named by its station within 30 s, but says `lifts_untold` itself only at its third parcel.
+That robot gets nothing else at that belt until the doubt ends, and if it has claimed another parcel there, it waits up to two minutes before it looks elsewhere. A vehicle that ignores its picks is named by its station within 30 s, but says `lifts_untold` itself only at its third parcel.
 
 ## What failed
 The first fix (6809c7a9) was this rule, and was taken back because two stories built the state that it forbids. The second gave up a robot's other loadings along with the first, at belts with several berths. That left the gap open at one berth, and gave up a sound parcel.
+To send a stuck robot off at once, the station could tell it that the belt is closed. But the robot then tells the whole fleet so.

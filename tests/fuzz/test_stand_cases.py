@@ -6,9 +6,10 @@ from skerry.auction import STRATEGY
 from skerry.induct.loading import blind_stand
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.transfer import ChassisVehicle
+from skerry.transfer.load_watch import LoadWatch
 from skerry_testbed.cli.fuzz import fuzz
 from skerry_testbed.fuzz import run_trial
-from skerry_testbed.fuzz.stand_cases import STAND_SEEDS, with_stands
+from skerry_testbed.fuzz.stand_cases import SLIP_SEEDS, STAND_SEEDS, with_stands
 
 ORDINARY_SIZE = next(option.default for option in fuzz.params if option.name == "seeds")
 
@@ -54,5 +55,18 @@ def test_a_campaign_of_ordinary_size_catches(plant):
             is_caught = {"mistaken", "untrue"} <= clauses(seed)
         if is_caught:
             assert not clauses(seed)
+            return
+    pytest.fail("no seed shows a false outcome")
+
+
+@pytest.mark.full
+def test_a_person_who_slips_gets_false_answers_only_if_no_barcode_is_checked():
+    """Bug 2303."""
+    for seed in SLIP_SEEDS[:20]:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(LoadWatch, "check_the_barcodes", lambda self, pose: None)
+            is_caught = any(failure.clause == "untrue" for failure in run_trial(seed, STRATEGY).failures)
+        if is_caught:
+            assert not run_trial(seed, STRATEGY).failures
             return
     pytest.fail("no seed shows a false outcome")

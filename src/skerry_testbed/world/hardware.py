@@ -26,11 +26,11 @@ class Sensors(NamedTuple):
 
     load: bool = True  # a vehicle's: whether anything is on each of its positions
     load_name: bool = True  # the barcode of that load
-    is_a_reader: bool = False  # and its robot's file declares that
     label: bool = True  # its label
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
     tracks: bool = False  # a belt's controller knows where each parcel is, and can withdraw it
+    is_a_reader: bool = False  # a vehicle's robot has been told that `load_name` is the barcode
 
     def show(self, parcel: Label | None) -> Sensed:
         """Of a load position that has this parcel."""
