@@ -139,8 +139,8 @@ def test_a_command_whose_answer_is_lost_may_have_been_done(site, hub, page, lose
 
 
 def test_a_visitor_whose_token_is_refused_is_asked_for_one(site, page):
-    page.set_extra_http_headers({"X-Forwarded-For": "192.0.2.1"})
     open_console(site, page)
+    page.evaluate("delete sessionStorage.view")  # which leaves the token alone
     expect(page.locator("#news")).to_contain_text("induct stations answer")
     page.fill("#token", "revoked")
     expect(page.locator("#about")).to_contain_text("enter one of the site's tokens")
