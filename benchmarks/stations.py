@@ -60,7 +60,7 @@ class Site:
         text = (self.folder / "site.toml").read_text()
         text = re.sub(r"induct-(\d)\]\n(.+\n)*", lambda its: its[0].replace(".99:", f".1{its[1]}:"), text)
         (self.folder / "site.toml").write_text(text.replace("queue = 16", f"queue = {queue}"))
-        self._command("plan", "apply", "--yes", "--accept", "site-stopped", "--site", self.folder)
+        self._command("plan", "apply", "--yes", "--accept", "never-started", "--site", self.folder)
         self._endpoints = json.loads((self.folder / "endpoints.json").read_text())
 
     def _command(self, *words: object) -> None:

@@ -196,7 +196,9 @@ class Site:
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
         self.mirror_urls: dict[str, str] = {}
-        if self.apply("--accept", "site-stopped", "--accept", "plain-http", change="setup")[0]:
+        if self.apply(
+            "--accept=site-stopped", "--accept=never-started", "--accept=plain-http", change="setup"
+        )[0]:
             raise SetupFailed("the first plan was refused")
         record.add(
             "site",

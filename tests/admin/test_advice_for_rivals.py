@@ -5,12 +5,11 @@ from unittest.mock import patch
 
 from skerry.client.transport import Reply, Transport
 from skerry.model.node_names import Kind, id_of
-from tests.admin.test_broken_off_commands import JOIN, REVOKE, Site, start_on, wire_up
-from tests.known_issues import expect, known_issue
+from tests.admin.test_broken_off_commands import JOIN, Site, revoke, start_on, wire_up
 
 
-@known_issue(1911, "each command sends the operator to another that refuses too")
-def test_the_advice_leads_to_a_join_if_a_stray_induct_station_clashes(tmp_path, monkeypatch):
+def test_a_robot_is_revoked_though_a_stray_induct_station_clashes(tmp_path, monkeypatch):
+    """Bug 1911."""
     site = wire_up(Site(tmp_path / "site"), monkeypatch)
     monkeypatch.setattr("skerry.cli.plan_change.SiteChange.follow_growth", lambda *_: None)
     copy = shutil.copytree(site.folder.path, tmp_path / "copy")
@@ -29,16 +28,6 @@ def test_the_advice_leads_to_a_join_if_a_stray_induct_station_clashes(tmp_path, 
 
     unknown = Reply(404, {"detail": "there is no induct station induct-3"})  # as the site's stations answer
     monkeypatch.setattr(Transport, "retire", lambda *_: unknown)
-    revoke = (*REVOKE, "--accept=rival-plans")
-    advised = [
-        (revoke, "`skerry plan pull`"),
-        (("plan", "pull"), "is at version 2"),
-        (JOIN, "Join the rivals with induct-3 kept"),
-        (add_induct, "expected a vacant floor cell"),
-        (("plan", "remove", "eject-1"), "`skerry plan close eject-1`, and apply that first"),
-        (("plan", "close", "eject-1"), "Next: `skerry plan apply`"),
-    ]
-    for command, advice in advised:
-        assert advice in (said := site.run(*command)[1]), said
-    said = site.run(*JOIN)[1]
-    expect("Join the rivals with induct-3 kept" not in said, "the advice has come full circle")
+    assert revoke(site, site.folder.path) == {"rival-plans", "stranded:induct-3"}
+    joined = site.folder.plan().plan
+    assert joined.has(id_of("eject-1")) and not joined.has(id_of("induct-3"))

@@ -17,7 +17,6 @@ from skerry.model.node_names import id_of
 from skerry.site_plan.transfer import RequestVote
 from tests.admin.test_commands import Site, Station, wire_up
 from tests.admin.test_unsettled_plans import dying_after_the_vote
-from tests.known_issues import expect, known_issue
 
 JOIN = ("plan", "apply", "--yes", "--accept=rival-plans")
 REVOKE = ("keys", "revoke", "robot-0", "--yes", "--patience=4")
@@ -208,8 +207,8 @@ def test_a_join_waits_for_the_only_station_that_accepted_a_plan(tmp_path, monkey
     assert not site.folder.plan().plan.has(1)
 
 
-@known_issue(1782, "a plan that was signed apart takes the chosen one's version")
 def test_a_plan_that_was_signed_apart_does_not_overtake_a_chosen_one(tmp_path, monkeypatch):
+    """Bug 1782."""
     site = wire_up(Site(tmp_path / "site"), monkeypatch)
     copy = shutil.copytree(site.folder.path, tmp_path / "copy")
     change_apart(site, copy, 1)
@@ -217,4 +216,8 @@ def test_a_plan_that_was_signed_apart_does_not_overtake_a_chosen_one(tmp_path, m
         site.run(*REVOKE)
     start_on(site, id_of("eject-0"), copy)
     status, said = site.run("keys", "rotate", folder=copy)
-    expect(status != 0 or not SiteFolder(copy).plan().plan.has(0), said)
+    assert status == 1 and "remove robot-0" in said
+    assert "an unfinished change holds a rival plan" in site.run(*JOIN, folder=copy)[1]
+    assert site.run("keys", "rotate", "--accept=rival-plans", folder=copy)[0] == 0
+    assert not SiteFolder(copy).plan().plan.has(0) and site.versions() == {3}
+    assert site.run("keys", "rotate", folder=copy)[0] == 0 and site.versions() == {4}

@@ -64,8 +64,8 @@ class Station:
 class Site:
     """It also stands in for the command's socket and clock."""
 
-    def __init__(self, path, floor=MAP, inducts=3, ejects=1):
-        write_site(floor, path, 2, inducts, ejects, [Location("127.0.0.1")], itertools.count(7400))
+    def __init__(self, path, floor=MAP, inducts=3, ejects=1, robots=2):
+        write_site(floor, path, robots, inducts, ejects, [Location("127.0.0.1")], itertools.count(7400))
         (path / "state").mkdir()
         (path / "state/induct-0.db").touch()  # the site has run
         self.folder, self.stations, self.inbox, self.now = SiteFolder(path), {}, [], 0.0

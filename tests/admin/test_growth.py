@@ -3,7 +3,7 @@
 import json
 import os
 import shutil
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -179,3 +179,21 @@ def test_a_growth_that_is_done_bears_a_lost_disk_and_a_site_restored_to_before_i
         real.start(*first)
         real.await_ready()
         assert real.insist("GET", "/v1/tasks/BEFORE").status_code == real.submit("BEFORE").status_code == 401
+
+
+@pytest.mark.parametrize("sign", ["the operator calls it stopped", "a bundle", "a station's answer", "none"])
+def test_a_stopped_site_whose_disks_are_elsewhere_gets_new_tokens_as_it_grows(site, tmp_path, sign):  # noqa: F811
+    """Bug 4043."""
+    shutil.rmtree(site.folder.path / "state")
+    token = site.folder.token_file.read_text()
+    if sign == "a bundle":
+        assert site.run("bundle", "--all", "--out", str(tmp_path))[0] == 0
+    elif sign == "a station's answer":
+        assert site.run("plan", "diff")[0] == 0
+    site.run("plan", "add", "mirror", "--host", "127.4.0.1")
+    with patch.object(site, "members", {}), patch("skerry.admin.new_site.bind_udp"):
+        if sign != "the operator calls it stopped":
+            assert site.run(*APPLY)[0] == (sign != "none")
+        if sign != "none":
+            assert site.run(*APPLY, "--accept=site-stopped", "--accept=no-witnesses")[0] == 3
+    assert (site.folder.token_file.read_text() == token) == (sign == "none")

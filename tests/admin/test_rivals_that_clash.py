@@ -1,4 +1,4 @@
-"""Bug 1880. Two rivals are each valid, and what they hold together is not."""
+"""Bugs 1880 and 1668. Two rivals are each valid, and what they hold together is not."""
 
 import shutil
 from unittest.mock import patch
@@ -27,39 +27,43 @@ def typing(words):
 
 
 @pytest.mark.parametrize(
-    ("edit", "why"),
+    ("edit", "own_host"),
     [
-        (typing("add robot --at 3 1"), "both have the UDP address"),
-        (typing("add induct --at 7 4"), "both have the same cell"),
-        (add_charger, "a charger and eject-1 both have the same cell"),
-        (typing("close --aisle 6 3 8 4"), "eject-1 at x=7, y=4 can't be reached"),
+        (typing("add robot --at 3 1"), False),
+        (typing("add induct --at 7 4"), True),
+        (add_charger, True),
+        (typing("close --aisle 6 3 8 4"), False),
+        (typing("add eject --at 6 4"), True),
     ],
-    ids=["address", "cell", "charger", "aisle"],
+    ids=["address", "cell", "charger", "aisle", "name"],
 )
-def test_a_revocation_that_cannot_join_its_rivals_names_a_way_that_works(tmp_path, monkeypatch, edit, why):
+def test_a_revocation_takes_the_site_s_plan_whole_if_its_rival_clashes(tmp_path, monkeypatch, edit, own_host):
     site = wire_up(Site(tmp_path / "site"), monkeypatch)
     monkeypatch.setattr("skerry.cli.plan_change.SiteChange.follow_growth", lambda *_: None)
     copy = shutil.copytree(site.folder.path, tmp_path / "copy")
-    host = ("--host", "127.2.0.9") * ("cell" in why)
+    host = ("--host", "127.2.0.9") * own_host
     assert site.run("plan", "add", "eject", "--at", "7", "4", *host, folder=copy)[0] == 0
     with patch.object(site, "members", {}):
         assert site.run(*JOIN, "--accept=site-stopped", folder=copy)[0] == 0
     edit(site)
     assert site.run(*JOIN, "--accept=old-tokens")[0] == 0
     site.members = site.folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT)
+    site.members.pop(id_of("eject-1"), None)  # it stops at its removal
     for node in site.members.keys() - site.stations.keys():
         start_on(site, node, site.folder.path)
     start_on(site, id_of("eject-0"), copy)
-    before = site.folder.plan()
-    for command in (REVOKE, ("keys", "rotate")):
-        status, said = site.run(*command, "--accept=rival-plans")
-        assert (status, site.versions(), site.folder.plan()) == (2, {2}, before), said
-        assert why in said and "`skerry plan pull`" in said and "site.toml: " not in said
-
-    for command in (("plan", "pull"), (*JOIN, "--accept=stranded:eject-1"), REVOKE, ("plan", "diff")):
-        status, said = site.run(*command)
-        assert status == 0, said
-    assert site.versions() == {4} and not site.folder.plan().plan.has(id_of("robot-0"))
+    before = site.folder.plan().plan
+    assert site.run(*REVOKE, "--accept=rival-plans")[0] == 1
+    status, said = site.run(*REVOKE, "--accept=rival-plans", "--accept=stranded:eject-1")
+    joined = site.folder.plan().plan
+    assert status == 0 and {
+        site.stations[node].signed.version for node in site.members if joined.has(node)
+    } == {3}, said
+    assert joined.layout == before.layout
+    assert joined.existing(*Kind).keys() == before.existing(*Kind).keys() - {
+        id_of("robot-0"),
+        id_of("eject-1"),
+    }
 
 
 def test_a_folder_signs_no_plan_in_which_something_is_shared(tmp_path):

@@ -139,3 +139,13 @@ def test_an_upgrade_uses_the_token_in_the_environment(site, answers, monkeypatch
     )
     site.run("upgrade")
     assert shown == {"Bearer the-new-one"}
+
+
+def test_a_revocation_that_waits_for_a_station_that_is_gone_says_to_remove_it(site, monkeypatch):
+    """Bug 4077."""
+    del site.members[id_of("induct-2")]
+    status, said = site.revoke()
+    assert status == 3 and "`skerry plan remove`" in said
+    monkeypatch.setattr(SiteChange, "_retire", lambda *_: None)
+    site.run("plan", "remove", "induct-2")
+    assert site.run(*APPLY)[0] == 0

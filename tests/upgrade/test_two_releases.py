@@ -70,11 +70,11 @@ def test_a_raise_outlasts_a_killed_command_a_paused_mirror_and_a_lost_disk(tmp_p
             line = [SKERRY[0], "-c", KILLED_AFTER_THE_VOTE, "upgrade", "--yes", "--site", hub.folder]
             killed = subprocess.run(line, env=ENV | {"PYTHONPATH": str(hub.new)}, check=False)
             assert killed.returncode == -signal.SIGKILL
+            assert "unchecked-level" in hub.command(hub.new, "keys", "rotate", status=1)
 
             hub.restart(OLD, "mirror-0")  # its disk holds a vote for a plan that it can't read
             hub.await_ready()
             assert "mirror-0" in hub.command(hub.new, "upgrade", "--yes", status=3)
-            assert "unchecked-level" in hub.command(hub.new, "keys", "rotate", status=1)
 
             hub.running["mirror-0"].send_signal(signal.SIGSTOP)
             hub.command(hub.new, "upgrade", "--yes", status=1)

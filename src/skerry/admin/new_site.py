@@ -182,6 +182,7 @@ def _write_head(
         (folder.endpoints_file, json.dumps({"inducts": schemes, "token": for_clients})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
+    write_file(folder.never_started_file, b"")
     write_file(out / str(file.table["map"]), file.data)
     for name in ("prometheus.yml", "alerts.yml"):
         write_file(out / name, (EXAMPLES / name).read_bytes())

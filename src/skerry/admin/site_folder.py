@@ -8,6 +8,7 @@ NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
 growth.done             the plan's version at the last growth that was seen to be done (`growth.py`)
+never-started           there from `init` until a bundle is packed, or a station is started or heard from here
 endpoints.json          for clients: the stations' addresses, the nodes' labels, and a token that may submit
 prometheus-targets.json the same stations for Prometheus, whose settings are prometheus.yml and alerts.yml
 """
@@ -18,6 +19,7 @@ import re
 import secrets
 from codecs import BOM_UTF8
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +61,7 @@ class SiteFolder:
         self.endpoints_file = self.path / "endpoints.json"
         self.token_file = self.path / "api.token"
         self.new_tokens_file = self.path / "new-tokens.json"
+        self.never_started_file = self.path / "never-started"
         self._growth_file = self.path / "growth.done"
 
     def plan(self) -> SignedPlan:
@@ -141,6 +144,14 @@ class SiteFolder:
             write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
         write_file(self.endpoints_file, endpoints, secret=True)
         write_file(self.path / "prometheus-targets.json", _scrape_targets(endpoints, signed.plan.labels))
+
+    @property
+    def may_have_run(self) -> bool:
+        return not self.never_started_file.exists()
+
+    def note_that_it_may_have_run(self) -> None:
+        with suppress(OSError):  # a folder that can't be written makes no plan either
+            self.never_started_file.unlink()
 
     def has_seen_growth_done(self, plan: SitePlan) -> bool:
         return self._growth_file.is_file() and self._growth_file.read_bytes().strip() == b"%d" % plan.grown_at

@@ -36,6 +36,7 @@ def bundle(hosts: tuple[str, ...], every: bool, out: Path, folder: SiteFolder) -
     for host in chosen:
         packed = pack(folder, signed, by_host[host], f"skerry-{host}")
         _make_folder(out)
+        folder.note_that_it_may_have_run()
         write_file(path := out / f"skerry-{host}.tar.gz", packed.data, secret=True)
         click.echo(f"Wrote {path}, for {signed.plan.labels.in_text(in_words(by_host[host]))}.")
         for what in packed.left_out:

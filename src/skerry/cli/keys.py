@@ -3,6 +3,8 @@
 Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: repeat the command.
 """
 
+from collections.abc import Iterable
+
 import click
 
 from skerry.admin.site_edits import add_token, forget_robots, give_new_key
@@ -14,7 +16,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_labels import could_be_label
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.site_plan import Draft, SitePlan, successor
-from skerry.site_plan.succession import with_new_radio_key
+from skerry.site_plan.succession import joins, with_new_radio_key
 
 
 @click.group()
@@ -88,9 +90,8 @@ def _change_radio_key(
     for robot in revoked:
         if not any(robot in plan.nodes for plan in (old, *rivals)):
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    draft = with_new_radio_key(old, revoked, now=now, rivals=rivals)
-    if rivals:
-        _check_joins(draft, [old, *rivals])
+    drafts = [with_new_radio_key(plan, revoked, now=now) for plan in (old, *rivals)]
+    draft = _first_valid(joins(drafts, [old, *rivals]), [old, *rivals]) if rivals else drafts[0]
     signed = change.decide(draft, question)
     try:  # the stations come first, since a large site.toml takes a while to edit
         behind = change.spread(signed)
@@ -101,14 +102,18 @@ def _change_radio_key(
     change.report(signed, behind)
 
 
-def _check_joins(draft: Draft, rivals: list[SitePlan]) -> None:
-    """No edit of `site.toml` mends this draft, and only the operator can say which rival gives way."""
-    try:
-        check_nothing_is_shared(draft)
-        successor(draft, rivals)
-    except BadInput as error:
-        raise BadInput(
-            f"nothing was changed, since the stations hold rival plans that clash ({error}). Join them "
-            "first: run `skerry plan pull`, and then `skerry plan apply --accept rival-plans`, which says "
-            "what else it needs. Then repeat this command"
-        ) from error
+def _first_valid(drafts: Iterable[Draft], rivals: list[SitePlan]) -> Draft:
+    """There is none only if each rival, less what the others have removed, lacks a belt or a chute."""
+    errors = []
+    for draft in drafts:
+        try:
+            check_nothing_is_shared(draft)
+            successor(draft, rivals)
+        except BadInput as error:
+            errors.append(error)
+        else:
+            return draft
+    raise BadInput(
+        f"nothing was changed, since the stations hold rival plans that clash ({errors[1]}). Run "
+        "`skerry plan pull`, edit site.toml, and run `skerry plan apply --accept rival-plans`"
+    )

@@ -53,6 +53,7 @@ class LocalSite:
         transport = Transport(self._folder.endpoints_file, self._ca, token=self._token) if has_token else None
         listener = _listen(*console_at, self._view_key) if console_at and has_token else None
         import_module("skerry.runtime.induct_process")  # once, and not in each station
+        self._folder.note_that_it_may_have_run()
         with supervisor:
             self._start(nodes)
             self._explain_at = time.monotonic() + _EXPLAIN_AFTER_S

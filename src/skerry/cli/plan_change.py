@@ -153,12 +153,16 @@ class SiteChange:
     @property
     def may_be_behind(self) -> bool:
         """No station answered the survey, so they may have a newer plan than `running`."""
-        return not self._rollout.answering() and not looks_new(self.folder)
+        return not self._rollout.answering() and (self.folder.may_have_run or not looks_new(self.folder))
 
     @property
     def stamps(self) -> dict[NodeId, PlanStamp]:
         """What each station that answered the survey said of itself."""
         return {node: self._rollout.stamps[node] for node in self._rollout.answering()}
+
+    @property
+    def is_raising_the_level(self) -> bool:
+        return self._rollout.is_raising_the_level()
 
     def survey_again(self) -> None:
         for cached in ("_rollout", "running"):
@@ -261,7 +265,8 @@ class SiteChange:
         is_new_site = NEVER_STARTED in self.accepted and looks_new(self.folder)
         if not is_new_site and (unsafe := _could_allow_what_was_revoked(signed.plan, lacking)):
             why = f"what was revoked may work until {', '.join(unsafe)} can be given this plan"
-            _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
+            remedy = "Start or reach them, or `skerry plan remove` any that is retired or gone for good"
+            _fail(UNFINISHED, f"{why}. {remedy}. Then run `skerry plan apply`")
 
     def follow_growth(self, signed: SignedPlan) -> None:
         """A growth is done only once every ledger has moved. No station that is silent is waited for."""
@@ -308,6 +313,10 @@ class SiteChange:
     def _rollout(self) -> Rollout:
         rollout = Rollout(self.folder.plan())
         over_the_wire(rollout, rollout.survey())
+        if rollout.answering():
+            self.folder.note_that_it_may_have_run()
+        for body in rollout.overtaken() if self.folder.key_file.exists() else ():
+            rollout.must_join(SignedPlan.sign_body(body, self.folder.signing_key(rollout.local.site)))
         return rollout
 
     @cached_property
@@ -339,7 +348,14 @@ class SiteChange:
 
         def reviewed(draft: Draft) -> Review:
             with blaming(self.folder.draft_file):
-                found = review(draft, self._rollout, self._find_task, accepted, new_site=new_site)
+                found = review(
+                    draft,
+                    self._rollout,
+                    self._find_task,
+                    accepted,
+                    new_site=new_site,
+                    may_have_run=self.folder.may_have_run,
+                )
             if found.proposed is None:
                 return found
             old, new = self.running.plan, found.proposed

@@ -35,6 +35,10 @@ def upgrade(change: SiteChange, nodes: Sequence[str], yes: bool, as_json: bool) 
     """
     check_format(change.running.plan)
     change.stations_plan()  # which ends the command if none answers
+    if nodes and change.is_raising_the_level:
+        why = "an interrupted command may yet raise the protocol level, so no node can go back: finish it"
+        with redirect_stdout(sys.stderr):
+            refuse_if_any([Objection(f"{why} with `skerry upgrade`")])
     found = _survey(change, list(map(change.running.plan.labels.node, nodes)))
     try:
         with redirect_stdout(sys.stderr if as_json else sys.stdout):

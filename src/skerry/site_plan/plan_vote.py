@@ -10,6 +10,9 @@ A station can't tell whether its disk is old. So after each start it *catches up
 enough other induct stations, and keeps the highest. Until then its vote does not count towards a majority.
 Its plan may be old too, and a later one may have other voters. So it has caught up only for the plan it runs.
 
+A plan that was signed while the site was said to be stopped has had no vote, and may *overtake* one that was
+chosen. So a station keeps what it has accepted until it runs that plan or a successor, or accepts another.
+
 Ballots are signed with the site's key, so that nobody else can block a change with a high round.
 """
 
@@ -29,7 +32,7 @@ from skerry.model.roll_call import RollCall
 from skerry.site_plan import seal, transfer
 from skerry.site_plan.labelled_disk import LabelledDisk
 from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body
-from skerry.site_plan.succession import check_acceptable
+from skerry.site_plan.succession import are_in_line, check_acceptable
 from skerry.site_plan.transfer import Downloads, Vote
 
 _ASK_EVERY_S = 0.25
@@ -95,6 +98,7 @@ class PlanAcceptor:
         self._considered: set[bytes] = set()  # the digests of the ballots fetched while it catches up
         self._heard: set[NodeId] = set()  # the stations whose ballots it has taken over
         self._caught_up_for = b""  # a plan's digest
+        self._overtaken = (b"", b""), False  # an accepted ballot and a plan's digest, and the answer for them
         self._ask_at = -inf
         self._roll_call = RollCall(me, _ASKED_AT_ONCE)
 
@@ -102,6 +106,15 @@ class PlanAcceptor:
     def versions(self) -> list[int]:
         """Those of the last ballots that it has promised and accepted, or 0."""
         return [seal.seal_of(data).version if seal.is_sealed(data) else 0 for data in self._disk.ballots]
+
+    def is_overtaken(self, running: SignedPlan) -> bool:
+        """Anybody can make a station ask this, so the answer is remembered."""
+        if self._overtaken[0] != (key := (self._disk.ballots[1], running.digest)):
+            accepted, is_rival = SignedBallot.read(key[0], running.site), False
+            with suppress(BadInput):  # a plan of a later release only raises the protocol level
+                is_rival = bool(accepted and not are_in_line(read_body(accepted.ballot.body), running.plan))
+            self._overtaken = key, is_rival
+        return self._overtaken[1]
 
     def catching_up(self, running: SignedPlan) -> bool:
         if self._caught_up_for != running.digest:
@@ -168,7 +181,8 @@ class PlanAcceptor:
         ballots = sorted([signed, *held], key=lambda one: one.ballot, reverse=True)
         # A join may ask about a later version while the vote on what follows this station's plan is open.
         plans = (one.data for one in ballots if one.ballot.body and one.ballot.version > running.version)
-        if (kept := [ballots[0].data, next(plans, b"")]) != self._disk.ballots:
+        overtaken = self._disk.ballots[1] if self.is_overtaken(running) else b""
+        if (kept := [ballots[0].data, next(plans, overtaken)]) != self._disk.ballots:
             self._disk.keep_ballots(*kept)
 
     def _vote(self, running: SignedPlan, number: int = 0) -> Vote:

@@ -17,7 +17,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import cycle
-from math import ceil, isqrt
+from math import ceil, inf, isqrt
 from random import Random
 from typing import NamedTuple, TypeVar
 
@@ -25,13 +25,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
-from skerry.model.formats import ReleaseTooOld
+from skerry.model.formats import PROTOCOL_LEVEL, ReleaseTooOld
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
 from skerry.site_plan.rights import keepers_of
-from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
-from skerry.site_plan.succession import are_rivals, descends_from
+from skerry.site_plan.signed_plan import SignedPlan, SitePlan, level_of, read_body
+from skerry.site_plan.succession import are_in_line, are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
 
 REPEAT_S = 0.2
@@ -39,6 +39,7 @@ SURVEY_S = 2.0
 _BACKOFF_REPEATS_MAX = 6  # a command that meets a higher ballot waits up to this long, for the other to end
 _FEW_STATIONS = 8  # the command itself gives a plan to so many
 _RELAY_REPEATS = 5  # and to more, once the induct stations have passed it on to none for so long
+_NO_BALLOT = PlanBallot(0, 0, b"")
 
 
 class Round(NamedTuple):
@@ -110,6 +111,7 @@ class Rollout:
         self._downloads = Downloads(lambda said: said.site == local.site)
         self._ballots: dict[bytes, SignedBallot] = {}
         self._votes: dict[bytes, dict[NodeId, _HeldVote]] = {}  # by the ballot's digest
+        self._accepted: dict[NodeId, bytes] = {}  # the digest of each voter's last ballot with a plan
         self._requests = 0  # for votes, so far
 
     def answering(self) -> set[NodeId]:
@@ -122,6 +124,34 @@ class Rollout:
         """Whether a station has accepted a plan that would follow the newest."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
         return any(stamp.has_accepted and stamp.digest == self.heads()[0].digest for stamp in voters)
+
+    def is_raising_the_level(self) -> bool:
+        """Whether a station has accepted a plan that would raise the protocol level."""
+        newest = self.heads()[0].plan
+        later = (ballot for ballot in self._accepted_ballots().values() if ballot.version > newest.version)
+        return any(level_of(ballot.body) > newest.protocol_level for ballot in later)
+
+    def overtaken(self) -> list[bytes]:
+        """The bodies of the plans that may have been chosen, and are rivals of the site's.
+
+        A ballot has lost if a higher one for its version is known, or if a majority is known to lack it.
+        """
+        held, bases, found = self._accepted_ballots(), self.bases(), []
+        known = sorted(signed.ballot for signed in self._ballots.values() if signed.ballot.body)
+        winners = {ballot.version: ballot.body for ballot in known}
+        for body in sorted({ballot.body for ballot in held.values()}.intersection(winners.values())):
+            if level_of(body) > PROTOCOL_LEVEL:
+                continue
+            plan = read_body(body)
+            voters = plan.existing(Kind.INDUCT).keys() & bases[0].plan.nodes.keys()
+            lacking = [node for node in voters & held.keys() if held[node].body != body]
+            if len(lacking) < majority(len(voters)) and not any(are_in_line(plan, one.plan) for one in bases):
+                found.append(body)
+        return found
+
+    def must_join(self, signed: SignedPlan) -> None:
+        """For a plan that was overtaken. No station is offered it, and the next plan has to replace it."""
+        self.plans[signed.digest] = self.aside[signed.digest] = signed
 
     def uncalled(self, signed: SignedPlan) -> Sequence[NodeId]:
         """Some of the nodes that the roll call of this plan waits for. It is empty only on proof."""
@@ -155,13 +185,16 @@ class Rollout:
 
         def is_complete() -> bool:
             stations = {node for one in self.heads() for node in one.plan.existing(Kind.INDUCT, Kind.EJECT)}
-            return self.answering() >= stations and not self._unfetched_rivals()
+            return self.answering() >= stations and not (self._unfetched_rivals() or self._unheard_voters())
 
+        for_ballots = transfer.encode(transfer.RequestBallots(self._site, 0))
         for _ in _repeats(SURVEY_S):
             awaited = self._stations(Kind.INDUCT, Kind.EJECT) - (self.answering() - self.catching_up())
             datagrams = {station: [self._question] for station in sorted(awaited)}
             for station, rival in self._unfetched_rivals().items():
                 datagrams.setdefault(station, []).append(transfer.encode(self._downloads.resume(rival)))
+            for station in self._unheard_voters():
+                datagrams.setdefault(station, []).append(for_ballots)
             yield Round(datagrams, is_complete)
             if is_complete():
                 break
@@ -242,7 +275,9 @@ class Rollout:
             holders = self._with_accepted_plans(version) & present if len(bases) > 1 else set()
             found = yield from collect_votes(ballot, [*electorates, Electorate(holders, len(holders))])
             if found is not None:
-                body = _to_complete(found, bases) or own.body
+                if not all(descends_from(own.plan, read_body(body)) for body in self.overtaken()):
+                    return Agreement(None, proposed)  # it was accepted after the survey
+                body = _to_complete(found, bases, self._highest_level()) or own.body
                 needed = electorates
                 if body != own.body:
                     check_other(theirs := read_body(body), proposed)
@@ -315,6 +350,24 @@ class Rollout:
 
         return sorted(left, key=lambda signed: (voters_on_rivals(signed), -signed.version, signed.digest))
 
+    def _accepted_ballots(self) -> dict[NodeId, PlanBallot]:
+        """Of the voters whose last answer is known whole. One that holds no plan has an empty ballot."""
+        ballots = {digest: signed.ballot for digest, signed in self._ballots.items()} | {b"": _NO_BALLOT}
+        return {node: ballots[digest] for node, digest in self._accepted.items() if digest in ballots}
+
+    def _unheard_voters(self) -> list[NodeId]:
+        """Those whose accepted ballots are yet to be fetched. None are while every ballot is settled."""
+        voters = [stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp)]
+        if not any(stamp.has_accepted or stamp.is_overtaken for stamp in voters):
+            return []
+        return sorted({stamp.node for stamp in voters} - self._accepted_ballots().keys())
+
+    def _highest_level(self) -> float:
+        """The protocol level that every station which has answered can read."""
+        return min(
+            (stamp.highest_level for stamp in self.stamps.values() if stamp.highest_level), default=inf
+        )
+
     def _with_accepted_plans(self, version: int) -> set[NodeId]:
         """The voters that have said that they hold one, and that can vote on this version."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
@@ -379,6 +432,7 @@ class Rollout:
             pass
 
     def _note(self, vote: Vote) -> None:
+        self._accepted[vote.node] = vote.accepted
         votes = self._votes.setdefault(vote.promised, {})
         held = votes.get(vote.node)
         if held is None or held.latest.incarnation != vote.incarnation:
@@ -403,9 +457,15 @@ class Rollout:
         return max(ballots, default=PlanBallot(version, 0, b""))
 
 
-def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan]) -> bytes:
-    """The plan of the highest ballot. One that follows none of the stations' plans has been settled."""
-    for ballot in sorted({signed.ballot for signed in accepted}, reverse=True):
+def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan], level: float) -> bytes:
+    """The plan of the highest ballot that follows one of the stations' plans.
+
+    A plan above the `level` that stations read is given up, since they would refuse it for ever. It revokes
+    nothing, and if its command has released it after all, it is a rival like any other.
+    """
+    for ballot in sorted(
+        {one.ballot for one in accepted if level_of(one.ballot.body) <= level}, reverse=True
+    ):
         if any(descends_from(read_body(ballot.body), base.plan) for base in bases):
             return ballot.body
     return b""

@@ -334,6 +334,11 @@ class SignedPlan:
         return cls(read_body(body), site_of(signer), digest_of(data), data)
 
 
+def level_of(body: bytes) -> int:
+    """That of a plan which this release may be unable to read. Its signature must have been checked."""
+    return msgpack.decode(zlib.decompress(body), type=_Level).protocol_level
+
+
 def read_body(body: bytes) -> SitePlan:
     """Only for bytes whose signature has been checked."""
     try:
