@@ -1,4 +1,4 @@
-# 1911. The advice for clashing rivals goes in a circle (open)
+# 1911. The advice for clashing rivals goes in a circle
 
 ## How it showed
 It was found on real processes by the tester of the plans' fix, [1880](1880-a-revocation-joined-rivals-into-an-invalid-plan.md). The site's plan added an eject station. A stray plan, which one eject station held, added an induct station on the same cell.
@@ -9,11 +9,10 @@ It showed in 2 of 2 runs, and not with different cells. No task is lost, but the
 A join that drops the stray's induct station first has it retired, by stations that have never heard of it, and they refuse. `plan remove` can't accept a risk, so it can't drop the eject station in the same plan. No message names the edit that does.
 
 ## Fix
-None has been tried. The fix of 1880 stays, since the command signed an invalid plan before it.
-The way out is to delete the eject station from `site.toml` and the map by hand, add the induct station, and apply with `--accept rival-plans --accept stranded:NAME`. The site then loses a running chute for good, to keep a station that never ran.
+A revocation takes one plan whole if the rivals clash ([4381](../4381-revocations-only-grow.md)). An induct station that only the other plan has needs `--accept stranded:NAME`, and no retirement.
 
 ## Test
-`tests/admin/test_advice_for_rivals.py` follows the advice until it repeats itself, and is expected to fail.
+`tests/admin/test_advice_for_rivals.py` and `tests/admin/test_rivals_that_clash.py`.
 
 ## Cost
-None, as nothing has changed.
+The tasks of such a station get no outcome, which the operator has to accept.

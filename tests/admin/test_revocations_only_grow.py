@@ -12,8 +12,9 @@ from skerry.admin.site_folder import SiteFolder
 from skerry.cli.plan_change import SiteChange
 from skerry.model import formats
 from skerry.model.node_names import Kind, name_of
-from skerry.site_plan import exchange, rollout, signed_plan, succession
+from skerry.site_plan import exchange, rollout, signed_plan, succession, transfer
 from skerry.site_plan.plan_vote import SignedBallot
+from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.signed_plan import read_body
 from tests.admin.test_broken_off_commands import JOIN, REVOKE, change_apart, killed_after, revoke, start_on
 from tests.admin.test_commands import Site, site, wire_up
@@ -117,3 +118,27 @@ def test_a_raise_that_was_never_released_bars_the_way_back_and_no_revocation(sit
         assert status == 1 and "no node can go back" in said
     assert revoke(site, site.folder.path) == set()
     assert site.folder.plan().plan.protocol_level == level - 1
+
+
+@pytest.mark.parametrize("pieces", [1000, 1], ids=["slow", "broken"])
+def test_an_old_folder_waits_for_a_plan_that_is_still_coming(tmp_path, monkeypatch, pieces):
+    """Bug 4244. One piece comes in each round, and the plan has more than a survey has rounds."""
+    site = wire_up(Site(tmp_path / "site", robots=40), monkeypatch)
+    old = shutil.copytree(site.folder.path, tmp_path / "old")
+    site.edit("site.toml", "mtu = 1200", "mtu = 256")
+    assert site.run(*JOIN)[0] == 0
+    answer, came_at = Rollout.answer, {}
+
+    def slowly(rollout, datagram, reply):
+        if isinstance(piece := transfer.decode(datagram), transfer.Piece) and piece.index not in came_at:
+            if site.now in came_at.values() or piece.index >= pieces:
+                return
+            came_at[piece.index] = site.now
+        answer(rollout, datagram, reply)
+
+    monkeypatch.setattr(Rollout, "answer", slowly)
+    status, said = site.run(*REVOKE, "--accept=site-stopped", "--accept=stranded:robot-0", folder=old)
+    assert (status, site.versions(), SiteFolder(old).plan().version) == ((1, {2}, 1), (0, {3}, 3))[
+        pieces > 1
+    ], said
+    assert pieces == 1 or len(came_at) > rollout.SURVEY_S / rollout.REPEAT_S

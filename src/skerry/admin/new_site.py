@@ -16,6 +16,7 @@ import numpy as np
 import tomlkit
 from msgspec import to_builtins
 
+from skerry.admin.blind_stands import BLIND_STAND
 from skerry.admin.examples import EXAMPLES
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plain_http import PLAIN_HTTP, why_tokens_leak
@@ -130,8 +131,11 @@ def write_nodes(
     if PLAIN_HTTP not in accepted and (why := why_tokens_leak(urls)):
         remedy = "give each a row with tls.certificate and tls.private_key in an inventory"
         raise BadInput(f"{why}: {remedy}, or say `--accept {PLAIN_HTTP}`")
+    equipment = _equipment(nodes, belt, steers_round) | (
+        {"blind_stands": True} if BLIND_STAND in accepted else {}
+    )
     with _whole_or_absent(out):
-        folder = _write_head(out, file, channel, _equipment(nodes, belt, steers_round), schemes)
+        folder = _write_head(out, file, channel, equipment, schemes)
         _append_nodes(folder, tables)
         signed = folder.sign(folder.next_plan([]), None)
         for node, new in nodes.items():

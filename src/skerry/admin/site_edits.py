@@ -126,10 +126,11 @@ def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
 
 
 def keep_real_hardware(folder: SiteFolder, equipment: Equipment) -> None:
-    """Writes into `site.toml` what `with_real_hardware` has added, so that the file agrees with the plan."""
+    """Writes into `site.toml` what `with_real_hardware` or an accepted risk has added, as the plan has it."""
     written = read_file(folder.draft_file, SiteFile).equipment
     added: dict[str, object] = {"real": equipment.real} if equipment.declared > written.declared else {}
     added |= {"traffic": to_builtins(equipment.traffic)} if equipment.is_solid > written.is_solid else {}
+    added |= {"blind_stands": True} if equipment.blind_stands and not written.blind_stands else {}
     if added:
         with editing(folder) as site:
             site.setdefault("equipment", tomlkit.table()).update(added)

@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 from click.core import ParameterSource
 
+from skerry.admin.blind_stands import BLIND_STAND, why_a_stand_would_stop
 from skerry.admin.examples import or_example
 from skerry.admin.inventory import read_inventory
 from skerry.admin.locations import Location, check_zone, nodes_by_host
@@ -69,7 +70,7 @@ def _location(option: str) -> Location:
 @click.option(
     "--accept",
     multiple=True,
-    type=click.Choice([SINGLE_COPY, PLAIN_HTTP]),
+    type=click.Choice([SINGLE_COPY, PLAIN_HTTP, BLIND_STAND]),
     help="Accept one risk, as a refusal named it.",
 )
 @click.option(
@@ -163,6 +164,8 @@ def _say_what_comes_next(out: Path, names: list[str]) -> None:
     for line in protection_in_words(plan):
         click.echo(line)
     click.echo(_WHAT_IS_REAL[plan.settings.equipment.declared])
+    if why := why_a_stand_would_stop(folder, folder.plan()):
+        click.echo(f"Note that {why}. Or run `skerry plan apply --accept {BLIND_STAND}`.")
     try:
         with_real_hardware(folder, read_draft(folder.draft_file))
     except BadInput as lacking:

@@ -7,6 +7,7 @@ import sys
 
 import click
 
+from skerry.admin.blind_stands import with_accepted_stands
 from skerry.admin.new_site import add_node, driver_for_new
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_edits import (
@@ -49,7 +50,7 @@ def plan() -> None:
 @change_options
 def diff(change: SiteChange) -> None:
     """Show what `apply` would change, and why it would refuse."""
-    change.check(_draft(change.folder))
+    change.check(with_accepted_stands(_draft(change.folder), change.accepted))
 
 
 @plan.command()
@@ -57,7 +58,9 @@ def diff(change: SiteChange) -> None:
 @yes_option
 def apply(change: SiteChange, yes: bool) -> None:
     """Show what has been edited, sign it as the next version, and give it to the running stations."""
-    signed = change.decide(_draft(change.folder), None if yes else "Apply it?")
+    signed = change.decide(
+        with_accepted_stands(_draft(change.folder), change.accepted), None if yes else "Apply it?"
+    )
     keep_real_hardware(change.folder, signed.plan.settings.equipment)
     change.save(signed)
     change.report(signed, change.spread(signed))

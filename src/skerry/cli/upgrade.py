@@ -8,7 +8,9 @@ import click
 import msgspec
 from msgspec.structs import replace
 
+from skerry.admin.blind_stands import BLIND_STAND, why_a_stand_would_stop, with_accepted_stands
 from skerry.admin.plan_review import Objection
+from skerry.admin.site_edits import keep_real_hardware
 from skerry.admin.upgrade import Progress, check_format, objections_to_raising, progress_of
 from skerry.cli.plan_change import REFUSED, UNFINISHED, SiteChange, change_options, refuse_if_any, yes_option
 from skerry.client import Client, Refused
@@ -83,6 +85,10 @@ def _raise_level(change: SiteChange, found: Progress, yes: bool) -> None:
         if change.rivals:
             refuse_if_any([Objection("the site has rival plans: join them first, with `skerry plan apply`")])
         refuse_if_any(objections_to_raising(seen, change.accepted))
+        if BLIND_STAND not in change.accepted and (
+            why := why_a_stand_would_stop(change.folder, change.running)
+        ):
+            refuse_if_any([Objection(why, BLIND_STAND)])
 
     level = found.highest_level
     check(found)
@@ -92,7 +98,10 @@ def _raise_level(change: SiteChange, found: Progress, yes: bool) -> None:
         check(_survey(change))
     old, edited_from = change.running.plan, change.folder.edited_from()
     # With a new key, a robot that was left behind neither misreads the radio nor bids on it.
-    signed = change.decide(with_new_radio_key(old, ())._replace(protocol_level=level), None)
+    draft = with_new_radio_key(old, ())._replace(protocol_level=level)
+    signed = change.decide(with_accepted_stands(draft, change.accepted), None)
+    if signed.plan.settings != old.settings:
+        keep_real_hardware(change.folder, signed.plan.settings.equipment)
     change.save(signed, "" if edited_from == old.draft_id else edited_from)
     change.report(signed, change.spread(signed))
     click.echo(f"The site now writes protocol level {level}.")

@@ -84,6 +84,10 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # vehicles that only stop for each other then deadlock (journal/2660-the-pilots-orders-in-vda-5050.md).
     # Turn it on only if they steer round each other by themselves.
     steers_round: bool | UnsetType = UNSET
+    # On, a blind stand also loads real vehicles that read no barcodes. It is off because parcels that are put
+    # on out of order then read `delivered` in each other's chutes (journal/4320-what-a-stand-needs.md). The
+    # operator turns it on by accepting the risk `blind-stand`. It needs protocol level 2.
+    blind_stands: bool | UnsetType = UNSET
 
     def needs_scanners_for(self, robots: int) -> bool:
         """Whether so many real vehicles that take orders must have traffic control to keep them apart."""

@@ -67,7 +67,7 @@ def changes_rights(old: SitePlan, new: SitePlan) -> bool:
     def sources(plan: SitePlan) -> tuple[object, ...]:
         members = plan.existing(Kind.INDUCT, Kind.EJECT).items()
         stations = {node: (one.cell, plan.has_a_radio(node)) for node, one in members if not is_mirror(node)}
-        equipment = replace(plan.settings.equipment, battery=None, belt=UNSET, real=UNSET)
+        equipment = replace(plan.settings.equipment, battery=None, belt=UNSET, real=UNSET, blind_stands=UNSET)
         return plan.layout, stations, equipment, plan.settings.radio.reach_m, keepers_of(plan)
 
     return sources(old) != sources(new)

@@ -30,6 +30,7 @@ from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
 from skerry.site_plan.rights import keepers_of
+from skerry.site_plan.seal import PLAN_MARK
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, level_of, read_body
 from skerry.site_plan.succession import are_in_line, are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
@@ -125,6 +126,11 @@ class Rollout:
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
         return any(stamp.has_accepted and stamp.digest == self.heads()[0].digest for stamp in voters)
 
+    def lacks_a_later_plan(self) -> bool:
+        """Whether one has begun to come with a true seal, which shows that some station holds it."""
+        seals = (said for said, _ in self._downloads.progress() if said.mark == PLAN_MARK)
+        return any(said.version > max(one.version for one in self.plans.values()) for said in seals)
+
     def is_raising_the_level(self) -> bool:
         """Whether a station has accepted a plan that would raise the protocol level."""
         newest = self.heads()[0].plan
@@ -181,14 +187,16 @@ class Rollout:
         return self._newest([signed for signed in self.plans.values() if signed.digest in held])
 
     def survey(self) -> Exchanges[None]:
-        """Ends when every station has answered and its plans have been fetched. It changes nothing."""
+        """Ends when every station has answered and its plans have been fetched, or once no piece of those has
+        come for `SURVEY_S`. It changes nothing."""
 
         def is_complete() -> bool:
             stations = {node for one in self.heads() for node in one.plan.existing(Kind.INDUCT, Kind.EJECT)}
             return self.answering() >= stations and not (self._unfetched_rivals() or self._unheard_voters())
 
         for_ballots = transfer.encode(transfer.RequestBallots(self._site, 0))
-        for _ in _repeats(SURVEY_S):
+        repeats, progress = iter(_repeats(SURVEY_S)), self._downloads.progress()
+        while next(repeats, None) is not None:
             awaited = self._stations(Kind.INDUCT, Kind.EJECT) - (self.answering() - self.catching_up())
             datagrams = {station: [self._question] for station in sorted(awaited)}
             for station, rival in self._unfetched_rivals().items():
@@ -198,6 +206,8 @@ class Rollout:
             yield Round(datagrams, is_complete)
             if is_complete():
                 break
+            if news := self._downloads.progress() - progress:  # a recording is news only once
+                repeats, progress = iter(_repeats(SURVEY_S)), progress | news
         running = self.stations_plans()
         for signed in list(self.plans.values()) if running else ():
             if all(are_rivals(signed, theirs) for theirs in running):
