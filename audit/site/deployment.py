@@ -196,9 +196,13 @@ class Site:
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
         self.mirror_urls: dict[str, str] = {}
-        if self.apply(
-            "--accept=site-stopped", "--accept=never-started", "--accept=plain-http", change="setup"
-        )[0]:
+        risks = [
+            "site-stopped",
+            "never-started",
+            "plain-http",
+            *["blind-stand"] * (self.has_parcels and not release),
+        ]
+        if self.apply(*(f"--accept={risk}" for risk in risks), change="setup")[0]:
             raise SetupFailed("the first plan was refused")
         record.add(
             "site",
