@@ -147,6 +147,32 @@ def test_a_cancel_ends_no_task_that_it_may_not_have_been_meant_for() -> None:
     assert bare(site, "cancel", "q", attempt=2) is StatusCode.OK
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("write", [("submit", P), ("prioritise", "p", 0), ("redirect", "p", EJECT)])
+def test_a_cancel_needs_a_stamp_once_a_write_that_changed_nothing_has_been_answered(
+    write: tuple[str], restarts: bool
+) -> None:
+    """Bug 4009."""
+    site = FakeSite(robots=0)
+    assert bare(site, "submit", P) is StatusCode.SAVED
+    assert site.ask(HOME, *write, stamp=stamp(site)).code is StatusCode.OK
+    if restarts:
+        site.restart(HOME)
+    assert bare(site, "cancel", "p") is bare(site, "cancel", "p", attempt=1) is StatusCode.NEEDS_STAMP
+    assert site.outcome("p") == "waiting"
+    assert site.ask(HOME, "cancel", "p", stamp=stamp(site)).code is StatusCode.OK
+
+
+def test_a_cancel_needs_a_stamp_once_the_repeat_of_an_unanswered_submission_has_got_the_201() -> None:
+    site = FakeSite(robots=0)
+    cut(site, [HOME])
+    assert bare(site, "submit", P) is StatusCode.UNAVAILABLE
+    site.parted.clear()
+    site.run(3)
+    assert site.ask(HOME, "submit", P, stamp=stamp(site)).code is StatusCode.SAVED
+    assert bare(site, "cancel", "p") is StatusCode.NEEDS_STAMP
+
+
 def test_every_other_change_needs_a_stamp() -> None:
     site = FakeSite(late=[0])
     site.submit("p")

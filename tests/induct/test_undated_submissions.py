@@ -60,6 +60,16 @@ def test_a_station_remembers_an_undated_submission_for_a_day():
         assert site.get(HOME, "health").gets_undated == (site.wall_error_s < 86_400)
 
 
+def test_one_wrong_date_does_not_end_the_warnings():
+    """Bug 4082."""
+    site = FakeSite(robots=0)
+    for number, site.wall_error_s in enumerate((365 * 86_400, 0, 2 * 86_400, 0)):
+        assert not site.get(HOME, "health").gets_undated
+        assert site.submit(f"undated-{number}") is StatusCode.SAVED
+        site.restart(HOME)
+        assert site.get(HOME, "health").gets_undated
+
+
 def test_a_station_counts_towards_the_time_at_which_it_refuses(monkeypatch):
     monkeypatch.setattr("skerry.ledger.tombstones.TOMBSTONES_KEPT", 3 * PER_PAGE)
     site, seen = FakeSite(robots=0), []

@@ -118,7 +118,7 @@ def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
     )
     header = replace(header, keepers=KeeperNames(300, (Kind.EJECT,) * KEEPERS, (Kind.EJECT,) * KEEPERS))
     seen = dict.fromkeys(members, version)
-    header = replace(header, undone_epoch=300, restored_epoch=300, dismissed_epoch=300, undated_at=2**31)
+    header = replace(header, undone_epoch=300, restored_epoch=300, dismissed_epoch=300, undated_at=2**50)
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES
     most = next(state_transfer.in_batches([Row("p", Terms(Kind.EJECT), number, b"")] * 40))

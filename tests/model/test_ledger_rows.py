@@ -1,12 +1,14 @@
 """The laws that let replicas exchange rows in any order, and the sizes that let rows fit the wire."""
 
 from functools import reduce
+from random import Random
 
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.ledger.salts import new_salt
 from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.evidence import ParcelEvidence
@@ -112,7 +114,7 @@ def test_the_largest_messages_fit() -> None:
         task,
         Terms(node, 1e9, 9, bytes(8)),
         big,
-        bytes(16),
+        new_salt(Random(0), 1e9),
         True,
         Priority(count, 9),
         True,

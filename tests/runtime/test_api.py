@@ -208,7 +208,10 @@ def a_station_that_never_returns(site):
     assert refused.returncode == 1 and "its API answers" in refused.stderr
     site.kill("induct-2")
     for mirror in ("induct-0", "induct-1"):
-        task = site.insist("GET", "/v1/tasks/orphan", mirror).json()
+        assert site.insist("GET", "/v1/tasks/orphan", mirror).status_code == 404, (
+            "it is another station's task"
+        )
+        task = site.insist("GET", "/v1/tasks/orphan?induct=induct-2", mirror).json()
         assert (task["induct"], task["state"]) == ("induct-2", "waiting")
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
     eventually(lambda: site.insist_stamped("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)

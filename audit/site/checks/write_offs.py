@@ -6,8 +6,6 @@ from math import inf
 from audit.site.checks.evidence import ENDED, UNCONFIRMED, Judge, Task, name_of, sent
 from audit.site.record import Event
 
-_NOTED_S = 5  # every replica notes within 2 s what has been committed
-
 
 def _named(command: Event) -> list[str]:
     named = re.search("seals the ledgers of ([^:]*):", command["text"])
@@ -32,8 +30,8 @@ def _in_doubt_from(judge: Judge, task: Task) -> float:
 
 
 def was_sealed(judge: Judge, task: Task) -> bool:
-    """A write-off sealed its ledger after the task was submitted, and had no outcome that all had noted."""
-    return task.ended_by > _in_doubt_from(judge, task) - _NOTED_S and any(
+    """A write-off sealed its ledger after the task was submitted, and no outcome was told before the cut."""
+    return task.ended_by > _in_doubt_from(judge, task) and any(
         min(map(sent, task.made("submit")), default=inf) < judge.settled_after(command["t"])
         and all(one.event["t"] > command["t0"] for one in task.ends if one.outcome == UNCONFIRMED)
         for command in _seals(judge, task)

@@ -20,6 +20,7 @@ _USUAL_LEAD_S = 30  # so much is always allowed for, and the bound rises by no l
 _KEPT_BY_EARLIER_RELEASES_S = 60  # an outcome, before they pruned it
 _NOTE_UNDATED_EVERY_S = 3600
 _WARNS_OF_UNDATED_S = 86_400
+_SECONDS_A_SET_BACK = 1 << 40  # above any Unix time that a clock can show
 _NEVER = 1  # as a Unix time, since 0 is the default of earlier releases' headers
 
 
@@ -42,13 +43,16 @@ def note_lead(ledger: Replica, lead_s: float) -> None:
 
 
 def note_undated(ledger: Replica, wall: float) -> None:
-    if wall >= ledger.header.undated_at + _NOTE_UNDATED_EVERY_S and ledger.can_write:
-        ledger.write_header(LedgerHeader(undated_at=int(wall)))
+    """A header only grows, so the note also counts how often the clock has gone back."""
+    set_backs, undated_at = divmod(ledger.header.undated_at, _SECONDS_A_SET_BACK)
+    if abs(wall - undated_at) >= _NOTE_UNDATED_EVERY_S and ledger.can_write:
+        set_backs += wall < undated_at
+        ledger.write_header(LedgerHeader(undated_at=set_backs * _SECONDS_A_SET_BACK + int(wall)))
 
 
 def gets_undated(ledger: Replica, wall: float) -> bool:
     """The warning ends a day after the last undated submission."""
-    undated_at = ledger.header.undated_at
+    undated_at = ledger.header.undated_at % _SECONDS_A_SET_BACK
     return undated_at > 0 and abs(wall - undated_at) < _WARNS_OF_UNDATED_S
 
 

@@ -105,7 +105,7 @@ class Answering:
         return bool(ledger.recovered and ledger.generation and not can_read(ledger.generation, answering))
 
     def _no_mirror_of(self, induct: NodeId | None) -> str:
-        if induct is None:
+        if induct in (None, self._context.me):
             return f"{name_of(self._context.me)} has no belt: name an induct station with induct=NAME"
         return f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
 

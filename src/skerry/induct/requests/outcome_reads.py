@@ -7,6 +7,7 @@ from skerry.induct.requests.answering import Answering
 from skerry.induct.roles.ledger_roles import HeldLedger, Mirror, Primary
 from skerry.induct.roles.quorum_read import GAP, ReadEvidence
 from skerry.ledger.cursors import first_cursor
+from skerry.ledger.final_outcomes import is_withheld
 from skerry.ledger.mirrored_outcomes import Told
 from skerry.ledger.quorum import commit_size
 from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row
@@ -111,7 +112,7 @@ def _without_a_quorum(
 
 
 def _is_final(row: Row) -> bool:
-    return row.end.kind > OutcomeKind.UNCONFIRMED and not row.is_withheld
+    return row.end.kind > OutcomeKind.UNCONFIRMED and not is_withheld(row)
 
 
 def _listing(held: HeldLedger, outcomes: tuple[NumberedOutcome, ...]) -> OutcomeListing:

@@ -17,8 +17,9 @@ The first part of a stamp has another purpose (`stamp_witness.py`).
 Several stations take a drain, an evacuation or a retirement, and none knows what another has answered. So for
 those a stamp also *expires*, by the clock of the station that gave it, before its client may ask another.
 
-A *bare* write has come over HTTP with no stamp. It is stale too, and gets 428, unless it is a submission or a
-cancel that can undo no answer (see `refusals`). A stamp of None is for callers in the station's own process.
+A *bare* write has come over HTTP with no stamp. It is stale too, and gets 428, unless it is a submission that
+can undo no answer (see `refusals`), or a cancel of a task whose saving is the last write about its barcode.
+A stamp of None is for callers in the station's own process.
 """
 
 import re
@@ -75,6 +76,7 @@ class Stamps:
         self._count = 0
         self._marked_at = OrderedDict[Subject, int]()  # the count when each was last marked, the oldest first
         self._others_at = 0  # no other subject has been marked since this count
+        self._last_saved: dict[Subject, int] = {}  # the barcodes whose last mark was a save, with its attempt
 
     @property
     def latest(self) -> str:
@@ -85,8 +87,19 @@ class Stamps:
         self._count += 1
         self._marked_at[subject] = self._count
         self._marked_at.move_to_end(subject)
+        self._last_saved.pop(subject, None)
         if len(self._marked_at) > SUBJECTS_KEPT:
-            _, self._others_at = self._marked_at.popitem(last=False)
+            oldest, self._others_at = self._marked_at.popitem(last=False)
+            self._last_saved.pop(oldest, None)
+
+    def mark_saved(self, barcode: str, attempt: int) -> None:
+        """Like `mark`, for the request that saves this task."""
+        self.mark(barcode)
+        self._last_saved[barcode] = attempt
+
+    def was_saved_last(self, barcode: str, attempt: int) -> bool:
+        """Whether this incarnation has saved that task, and has had no write about its barcode since."""
+        return self._last_saved.get(barcode) == attempt
 
     def admit(self, subject: Subject, stamp: str | None) -> bool:
         """Whether a write may act now. If so, its subject is marked. One with no stamp is taken as new."""

@@ -91,11 +91,14 @@ class TaskWrites(InheritedWrites):
             evidence.saved = (
                 order.is_next(barcode) and not needs_stamp() and self.stamps.admit(barcode, since)
             )
-            if evidence.saved and scanned_at is not None:
+            if not evidence.saved:
+                return False
+            self.stamps.mark_saved(barcode, task.attempt)
+            if scanned_at is not None:
                 note_lead(ledger, scanned_at - self._context.wall())
-            elif evidence.saved and is_undated:
+            elif is_undated:
                 note_undated(ledger, self._context.wall())
-            return evidence.saved
+            return True
 
         def decide(now: float) -> TaskResponse | None:
             if not ledger.index.find(barcode, task_request.attempt):
@@ -108,7 +111,7 @@ class TaskWrites(InheritedWrites):
                 if may_repeat and not self._intake.sees_without_a_task(barcode):
                     note_undated(ledger, wall)
                     return _UNDATED
-            return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
+            return self._intake.submit(task_request, scanned_at, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:
             nonlocal refusal
@@ -133,6 +136,8 @@ class TaskWrites(InheritedWrites):
             return answer
 
         def tell(answer: TaskResponse) -> None:
+            if evidence.saved and answer.code is StatusCode.SAVED:
+                self.stamps.mark_saved(barcode, task.attempt)
             if self._own.intake:
                 self._own.intake.on_answered(task_request, answer, self._wire.now)
             reply(answer)
@@ -161,11 +166,11 @@ class TaskWrites(InheritedWrites):
 
         def admit(task: str) -> bool:
             """A bare cancel acts if it can only be meant for this task, and nothing has overtaken it."""
-            row = self._own.ledger.rows[task]
+            meant_attempt = 1 if attempt == NEWEST else attempt
             is_harmless = (
                 stamp == BARE
-                and (attempt != NEWEST or task == self._own.ledger.index.find(barcode, 1))
-                and not (row.route.version or row.priority.version)
+                and task == self._own.ledger.index.find(barcode, meant_attempt)
+                and self.stamps.was_saved_last(barcode, meant_attempt)
                 and not self.denials.may_include(barcode)
             )
             return self.stamps.admit(barcode, None if is_harmless else stamp)

@@ -31,6 +31,7 @@ from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
 from skerry.induct.saving.intake import Intake
 from skerry.induct.saving.refusals import Refusals
+from skerry.ledger.final_outcomes import needs_vote
 from skerry.ledger.forgotten_tasks import gets_undated
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.mirrored_outcomes import MirroredOutcomes
@@ -329,7 +330,7 @@ class HeldLedger:
         row, committed = self.ledger.rows.get(task), self.ledger.committed.get(task)
         if self._mirrored_outcomes:
             self._mirrored_outcomes.on_change(task)
-        if committed and committed.needs_vote and self.ledger.is_member:
+        if committed and needs_vote(committed) and self.ledger.is_member:
             self.ledger.write(committed.with_next_vote())
         if row and committed and row.has_lost_the_cursor_of(committed):  # or it would be streamed again
             self.ledger.write(replace(row, end=row.end._replace(cursor=committed.end.cursor)))

@@ -14,8 +14,9 @@ evidence, and a final outcome, since nothing follows it until its name is free a
 Evidence lapses when the ledger's horizon moves. A replica that has missed the renewal of an open row then
 drops that row, and has to ask for it again.
 
-No answer shows a delivery before its times are decided (see `model.delivery_times`), nor a task as waiting
-whose parcel is known to have been picked up (see `HandoverControl.is_out_of_date`).
+No answer shows a delivery before its times are decided (see `model.delivery_times`), another outcome while a
+write-off could take it back (see `ledger.final_outcomes`), or a task as waiting whose parcel is known to have
+been picked up (see `HandoverControl.is_out_of_date`).
 """
 
 from collections.abc import Iterable
@@ -26,6 +27,7 @@ from msgspec.structs import replace
 
 from skerry.induct.roles.gone_tasks import pruned, written_off
 from skerry.induct.roles.ledger_roles import HeldLedger
+from skerry.ledger.final_outcomes import is_withheld
 from skerry.ledger.tombstones import Located
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
@@ -79,7 +81,7 @@ class ReadEvidence:
         """Whether the answer may be given now. If not, it asks for what is lacking."""
         tasks = [status.task for status in _statuses_in(answer)]
         self.is_out_of_date = any(map(self.held.is_out_of_date, tasks))
-        if self.is_out_of_date or any(self._ledger.committed[task].is_withheld for task in tasks):
+        if self.is_out_of_date or any(is_withheld(self._ledger.committed[task]) for task in tasks):
             return False
         if answer.code in _PROMISE_NOTHING or (self.saved and answer.code is StatusCode.SAVED):
             return True

@@ -18,6 +18,7 @@ from skerry.induct.saving.amendments import Amendment, NewRoute
 from skerry.induct.saving.recent_writes import RecentWrites
 from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes
 from skerry.ledger.replica import Replica
+from skerry.ledger.salts import is_another_scan
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.ports import NodeContext
@@ -84,7 +85,12 @@ class Intake:
         return sum(task not in self._ledger.committed for task in self._untold)
 
     def submit(
-        self, task_request: TaskRequest, now: float, obstacle: str | None, admit: Admit
+        self,
+        task_request: TaskRequest,
+        scanned_at: float | None,
+        now: float,
+        obstacle: str | None,
+        admit: Admit,
     ) -> TaskResponse | None:
         """`obstacle` is why no new task can be saved now, if there is such a reason."""
         ledger = self._ledger
@@ -93,7 +99,7 @@ class Intake:
         if task := ledger.index.find(task_request.barcode, task_request.attempt):
             if task not in ledger.committed and self._untold.pop(task, None) is not None:
                 self._untold[task] = now  # its client is still asking, and there is nothing to tell yet
-            return self._repeat(task, task_request)
+            return self._repeat(task, task_request, scanned_at)
         newest = ledger.index.find(task_request.barcode)
         if newest and task_request.attempt < max(ledger.index.attempts(task_request.barcode)):
             return self._too_late(newest)
@@ -109,7 +115,7 @@ class Intake:
         if places.held < self._config.queue and not ledger.must_grow:
             if not admit():
                 return STALE
-            task = self._sequencer.save(task_request)
+            task = self._sequencer.save(task_request, scanned_at)
             if len(rows[task].chutes) > 1:
                 ledger.write(self._with_best_chute(rows[task]))
             self._saving.add(task)
@@ -269,10 +275,12 @@ class Intake:
             self._counted = _Places(as_of, taken, len((self._saving | belt.keys()) - gone))
         return self._counted
 
-    def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
+    def _repeat(self, task: str, task_request: TaskRequest, scanned_at: float | None) -> TaskResponse | None:
+        """A parcel that is scanned again while its task waits is the same parcel. Later it has come anew."""
         if (row := self._ledger.committed.get(task)) is None:
             return None
-        same = row.terms == Terms.of(task_request)
+        has_come_anew = (row.picked or not row.open) and is_another_scan(row, scanned_at)
+        same = row.terms == Terms.of(task_request) and not has_come_anew
         if not same and not (row.adopted and row.terms.eject in task_request.route.chutes):
             floor = self._context.floor
             unknown = [chute for chute in task_request.route.chutes if not floor.knows(chute)]

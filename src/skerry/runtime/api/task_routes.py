@@ -3,8 +3,6 @@
 A barcode may hold a slash, so the rest of the path is the id.
 """
 
-import asyncio
-from collections.abc import Awaitable
 from functools import partial
 from typing import Annotated
 from urllib.parse import quote
@@ -18,7 +16,7 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, is_mirror, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import BARE, NO_WAIT, NOT_SAVED_SO_FAR, STAMP_HEADER, State, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, NO_WAIT, STAMP_HEADER, State, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.middleware import MAY_WRITE
@@ -144,13 +142,6 @@ async def list_tasks(
     return TaskPage(tasks=[backend.task_of(status) for status in page.tasks], next=page.next)
 
 
-def _rank(answer: TaskResponse) -> int:
-    """Among several ledgers' answers. After a 503 the task may be there, so any lower would be a guess."""
-    if answer.detail == NOT_SAVED_SO_FAR:
-        return 1
-    return {StatusCode.OK: 4, StatusCode.UNAVAILABLE: 3, StatusCode.GONE: 2}.get(answer.code, 0)
-
-
 @router.get("/tasks/{id:path}", responses=documented(404, 410))
 async def read_task(
     backend: GivenBackend,
@@ -160,33 +151,15 @@ async def read_task(
     attempt: Attempt = NEWEST,
     uid: Uid = None,
 ) -> TaskAndEarlier:
-    """Looks among this station's tasks, then among those of the stations that it mirrors.
+    """A task of this station, or with `induct`, of a station that it mirrors.
 
     With `uid`, `earlier` is empty, and a mirror that is cut off tells a final outcome of any age.
     """
     stamp, may_write = request.headers.get(STAMP_HEADER, BARE), request.scope.get(MAY_WRITE, False)
     waits = NO_WAIT not in request.headers.get("Prefer", "").replace(" ", "").lower().split(",")
-    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid, waits=waits)
-
-    def read(whose: NodeId, *, binds: bool = False) -> Awaitable[TaskResponse]:
-        """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
-        return backend.runner.ask(partial(call, whose, id, may_write=binds))
-
-    if induct:
-        answer = await read(id_of(induct), binds=may_write)
-    elif is_mirror(backend.context.me):
-        if (health := backend.health()).phase != "serving":  # it may not yet know whose tasks it holds
-            require(StatusCode.UNAVAILABLE, health.detail)
-        answer, may_write = TaskResponse(StatusCode.NOT_FOUND, detail="no such task"), False
-    else:
-        answer = await read(backend.context.me)
-    if induct is None and answer.code is StatusCode.NOT_FOUND:
-        for reading in asyncio.as_completed([read(other) for other in backend.station.requests.mirrored()]):
-            answer = max(answer, await reading, key=_rank)
-            if answer.code is StatusCode.OK:
-                break
-        if may_write and answer.code is StatusCode.NOT_FOUND:
-            answer = await read(backend.context.me, binds=True)
+    whose = id_of(induct) if induct else backend.context.me
+    read = partial(backend.station.requests.read, whose, id, attempt=attempt, uid=uid)
+    answer = await backend.runner.ask(partial(read, stamp=stamp, may_write=may_write, waits=waits))
     earlier = tuple(map(backend.task_of, answer.earlier))
     return TaskAndEarlier(**vars(_task_in(backend, answer)), earlier=earlier)
 
