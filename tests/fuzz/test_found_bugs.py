@@ -23,8 +23,10 @@ from tests.world.floors import fleet_setup_of
 
 def confirm_in_the_keepers_place(simulation):
     def confirm(station, now):
-        if "from its keepers" in station.requests.health(now).detail:
-            station.requests.confirm_plan(simulation.fleet.site.plan.version, now, bool)
+        if "from its keepers" in (health := station.requests.health(now)).detail:
+            station.requests.confirm_plan(
+                simulation.fleet.site.plan.version, now, bool, len(health.written_off)
+            )
 
     for induct in filter(simulation.physics.active_faults.running, simulation.fleet_setup.inducts):
         simulation.hosts[induct].call(confirm)

@@ -111,8 +111,12 @@ class FakeSite:
         self.run(0.1)
 
     def confirm_plan(self, station: NodeId) -> None:
-        """What an operator does for a station that can't reach enough witnesses of its plan."""
-        assert self.ask(station, "confirm_plan", self.plan.version).code is StatusCode.OK
+        """What an operator does for a station that can't reach enough witnesses of its plan, or keepers.
+
+        It states the write-offs that the station knows of, though there may have been more.
+        """
+        known = len(self.get(station, "health").written_off)
+        assert self.ask(station, "confirm_plan", self.plan.version, write_offs=known).code is StatusCode.OK
         self.run(1)
 
     def replan(self, hosts: str) -> None:

@@ -35,7 +35,7 @@ class Site(FakeSite):
             self.visit = heard.message.visit
 
     def overhear(self) -> None:
-        [row] = self.nodes[FIRST]._held[HOME].ledger.rows.values()
+        [row] = (row for row in self.nodes[FIRST]._held[HOME].ledger.rows.values() if not row.is_page)
         self.label, self.token = Label(row.task, HOME, EJECT), row.token(THIEF)
 
     def say(self, station: NodeId, message: said.Message, for_s: float = 0.2) -> None:

@@ -106,7 +106,7 @@ def test_of_two_rows_for_one_request_only_the_later_one_is_a_task() -> None:
     site.submit("p")
     site.run(30)
     ledger = site.nodes[HOME]._own.ledger
-    [row] = ledger.rows.values()
+    [row] = (row for row in ledger.rows.values() if not row.is_page)
     ghost = Row(str(TaskId("p", 1, HOME, "00")), row.terms, row.serial - 1, row.salt)
     site.call(HOME, lambda station, now: ledger.write(ghost))
     site.run(30)

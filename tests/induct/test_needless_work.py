@@ -45,5 +45,5 @@ def test_a_mirror_takes_rows_without_a_turn(monkeypatch):
         assert site.submit(str(number)) is StatusCode.SAVED
     site.run(0.1)
     mirror = site.nodes[HOME + 1]
-    assert len(mirror._held[HOME].ledger.committed) == 40
+    assert sum(not row.is_page for row in mirror._held[HOME].ledger.committed.values()) == 40
     assert turns[mirror] < 10

@@ -558,7 +558,9 @@ def test_the_times_stand_though_the_missing_one_comes_during_the_vote(
     site.as_the_next_lift_starts(lambda: part(site, HOME))
     site.start(0)
     held = [site.nodes[mirror]._held[HOME].ledger for mirror in site.inducts[1:]]
-    site.run(60, until=lambda: any(not row.open for one in held for row in one.rows.values()))
+    site.run(
+        60, until=lambda: any(not (row.open or row.is_page) for one in held for row in one.rows.values())
+    )
     assert site.counts["receipt_at_mirror"]
     site.at(site.now + heals_after_ms / 1000, site.parted.clear)
     site.at(site.now + heals_after_ms / 1000, lambda: site.send(HOME, "read", HOME, "p"))
@@ -573,7 +575,7 @@ def test_a_loading_that_is_confirmed_too_late_gives_an_outcome_no_time_of_pickup
     belt.hand_over, belt.result = lambda *_: True, lambda _: Transfer.IN_DOUBT
     site.submit("p")
     rows = site.nodes[HOME]._own.ledger.rows
-    site.run(60, until=lambda: not all(row.open for row in rows.values()))
+    site.run(60, until=lambda: not all(row.open or row.is_page for row in rows.values()))
     part(site, HOME)
     site.run(5)
     told = site.status("p", FIRST)

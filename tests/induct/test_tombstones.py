@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.ledger.forgotten_tasks import CLOCKS_DIFFER_S
+from skerry.ledger.skipped_numbers import SKIPPED_NUMBERS
 from skerry.ledger.tombstones import PAGE_PREFIX, PER_PAGE, Tombstone
 from skerry.model.ledger_rows import OutcomeKind, RowOutcome
 from skerry.model.tasks import BARE, GoneTask, State, StatusCode, TaskRequest
@@ -187,7 +188,7 @@ def test_scanned_at_refuses_a_repeat_that_is_older_than_the_tombstones(monkeypat
 
 def test_a_pruned_task_takes_no_room_among_the_refusals():
     site = with_a_pruned_task()
-    assert site.nodes[HOME]._own.ledger.index.pages == {f"{PAGE_PREFIX}0"}
+    assert site.nodes[HOME]._own.ledger.index.pages == {f"{PAGE_PREFIX}0", SKIPPED_NUMBERS}
 
 
 class TestTheStream:

@@ -68,6 +68,38 @@ def test_a_write_off_that_a_keeper_has_missed_looks_like_a_dead_station_and_a_de
     assert history(writes_off=True) == history(writes_off=False)
 
 
+def test_a_write_off_that_the_keepers_have_lost_looks_like_a_replaced_computer():
+    def history(*, writes_off: bool) -> list[object]:
+        story = WriteOff(owner_is_far=False)
+        site = story.site
+        site.parted = {frozenset((one, other)) for one in story.near for other in story.far}
+        if writes_off:
+            story.write_off()
+            end(site, "p")
+        site.run(STARTS_AT_S - site.now - 1)
+        for node in site.hardware:
+            site.crash(node, "kept" if node in story.far else "empty")
+        site.parted.clear()
+        return input_until_it_saves(site, [HOME, *story.far, EJECT, OTHER_EJECT])
+
+    assert history(writes_off=True) == history(writes_off=False)
+
+
+@pytest.mark.parametrize("stations", [1, 6])
+def test_a_site_whose_computers_are_all_installed_anew_looks_like_a_new_one(stations):
+    """No start note is left either (`runtime/drivers/start_note.py`)."""
+
+    def history(*, has_run: bool) -> list[object]:
+        site = FakeSite(stations, robots=0)
+        if has_run:
+            end(site, "p")
+        for node in site.hardware:
+            site.crash(node, "empty")
+        return input_until_it_saves(site, list(site.hardware))
+
+    assert history(has_run=True) == history(has_run=False)
+
+
 @pytest.mark.parametrize("stations", [1, 6])
 def test_a_snapshot_of_every_disk_looks_like_a_power_cut(stations):
     def history(*, restores: bool) -> list[object]:

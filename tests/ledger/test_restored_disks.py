@@ -153,6 +153,20 @@ def test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarte
     assert (site.submit("q"), phase(site)) == (StatusCode.SAVED, "serving")
 
 
+def test_a_stamp_proves_a_loss_after_a_new_ledger_has_saved_tasks_and_restarted():
+    """Bug 2371. Each ledger counts from a random start, so the stamp may be above or below the new numbers."""
+    site = FakeSite(1, robots=0)
+    for _ in range(8):
+        end(site, "p")
+        last = stamp(site)
+        power_cut(site, "empty")
+        end(site, "new")
+        power_cut(site, "kept")
+        show(site, last)
+        assert (read(site, HOME, "p"), phase(site)) == ("UNAVAILABLE", "lost")
+        power_cut(site, "empty")
+
+
 def test_the_stamp_of_a_201_bears_witness_after_every_disk_is_lost():
     site = FakeSite(3, robots=0)
     assert site.submit("p") is StatusCode.SAVED

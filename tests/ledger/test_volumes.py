@@ -295,7 +295,7 @@ def without_void(row, *more, real=volumes.as_sealed):
     return (kept := real(row, *more)) and replace(kept, void=row.void)
 
 
-def trusting_every_row(row, committed_upto, wall, real=volumes.as_sealed):
+def trusting_every_row(row, committed_upto, wall, *more, real=volumes.as_sealed):
     return real(row, volumes.ALL_COMMITTED, wall)
 
 

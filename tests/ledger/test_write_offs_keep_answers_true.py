@@ -31,6 +31,20 @@ def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk, hears_keeper
         assert site.ask(at, "read", LEFT, "p", may_write=may_write).code is not StatusCode.NOT_FOUND
 
 
+@pytest.mark.parametrize("write_offs", [None, 3])
+def test_nor_after_a_true_word_of_the_operator(write_offs):
+    """Bug 1125. The plan is indeed the newest, and three stations have been written off."""
+    site = three_written_off()
+    save(site, LEFT, "p")
+    fork(site, confirms=False)
+    answer = site.ask(LEFT, "confirm_plan", site.plan.version, write_offs=write_offs)
+    assert answer.code is (StatusCode.CONFLICT if write_offs else StatusCode.OK)
+    site.run(10)
+    assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.UNAVAILABLE
+    for at, may_write in product((LEFT, HOME), (True, False)):
+        assert site.ask(at, "read", LEFT, "p", may_write=may_write).code is StatusCode.UNAVAILABLE
+
+
 def test_nor_on_a_disk_from_before_the_write_off():
     story = WriteOff(owner_is_far=False)
     site = story.site

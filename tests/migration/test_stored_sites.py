@@ -1,7 +1,9 @@
 """Sites that earlier releases really ran and stored (`stored_sites/make.py`) go on with every task."""
 
 import json
+import os
 import re
+import time
 
 import pytest
 
@@ -36,6 +38,24 @@ def differences(stored, task, but=()):
     }
 
 
+def as_if_in_place(site):
+    """Unpacked files are copies. The stations' own were written long after they had been made."""
+    for file in site.folder.glob("state/*.db"):
+        os.utime(file, (later := time.time() + 60, later))
+
+
+@pytest.mark.full
+def test_a_backup_from_before_0_5_0_in_an_empty_folder_says_lost_until_it_is_called_moved(tmp_path):
+    """Bug 1127."""
+    with running(StoredSite("0.4.0", tmp_path)) as site:
+        site.start(*site.urls, "eject-0", "eject-1")
+        for at in site.urls:
+            eventually(lambda at=at: site.insist("GET", "/v1/station", at).json()["phase"] == "lost")
+            assert site.ask("GET", "/v1/tasks/saved-since", at).status_code == 503
+            assert site.insist_stamped("POST", "/v1/station/moved", at).is_success
+        assert len(listed(site)) == len(json.loads((site.folder / "tasks.json").read_text()))
+
+
 @pytest.mark.parametrize(
     "version", ["0.1.0", "0.2.0", "0.3.0", pytest.param("0.4.0", marks=pytest.mark.main_job)]
 )
@@ -48,6 +68,7 @@ def test_every_task_reads_as_before_and_each_open_one_is_delivered_once(tmp_path
             "delivered",
             "cancelled",
         }
+        as_if_in_place(site)
         site.start(*site.urls, "eject-0", "eject-1")
         site.await_ready()
         assert listed(site).keys() == stored.keys()

@@ -9,7 +9,6 @@ from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.runtime.drivers.threaded import ThreadedHardware
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND
-from tests.known_issues import expect, known_issue
 from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
@@ -214,17 +213,22 @@ def test_a_retired_station_s_parcel_on_its_way_does_not_read_waiting_either(monk
     assert site.follow("P", for_s=60, at=asked) == ["delivered"]
 
 
-@known_issue(1937, "the start on the wrong disk has replaced the keepers' checkpoint")
 def test_one_start_on_the_wrong_disk_costs_no_parcel_once_the_right_one_is_back(monkeypatch):
+    """Bug 1937."""
     site = Site(monkeypatch, inducts=1, late=[0, 1])
     assert site.submit("P") is StatusCode.SAVED
     site.back_up(HOME)
-    for disk in ("empty", "old"):
+    last = site.nodes[HOME].requests.stamps.latest
+    for disk, phase in (("empty", "lost"), ("old", "serving")):
         site.restart(HOME, disk)
         site.run(10)
+        site.nodes[HOME].requests.witness.hear(last)
+        read(site, HOME, "P")
+        last = site.nodes[HOME].requests.stamps.latest
+        assert site.get(HOME, "health").phase == phase
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.start(0)
-    expect(site.follow("P", for_s=30) == ["delivered"], "it has ended unconfirmed")
+    assert site.follow("P", for_s=30) == ["delivered"]
 
 
 def test_a_carrier_that_reaches_its_chute_before_the_acceptance_is_unloaded(monkeypatch):

@@ -192,9 +192,9 @@ def two_lost_disks(site):
 
 
 def three_lost_disks(site):
-    """The two stations that have parcels on their belts can tell."""
+    """Even induct-2 can tell, which has no parcel on its belt, and of which no keeper knows anything."""
     lose_disks(site, "induct-0", "induct-1", "induct-2")
-    for name in ("induct-0", "induct-1"):
+    for name in ("induct-0", "induct-1", "induct-2"):
         eventually(lambda name=name: site.ask("GET", "/v1/station", name).json()["phase"] == "lost")
         assert_problem(site.ask("GET", "/v1/tasks/unheard-of", name), 503, "may be missing")
         assert site.insist_stamped("POST", "/v1/station/accept-loss", name).is_success

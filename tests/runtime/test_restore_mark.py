@@ -12,6 +12,7 @@ import pytest
 from skerry.model.ports import DISK_RESTORED
 from skerry.runtime.drivers import restore_mark, sqlite_disk
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+from skerry.runtime.drivers.start_note import StartNote
 
 RESTORES = {
     "cp over the files": "cp backup/* state",
@@ -80,12 +81,56 @@ def test_nothing_else_is_taken_for_a_restore(tmp_path, event):
     assert start(tmp_path) == start(tmp_path) == {"a": b"1"}
 
 
-def test_a_disk_of_an_earlier_release_opens_without_alarm_unless_it_replaces_a_later_one(tmp_path):
-    start(tmp_path, {"a": b"1"}, notices_restores=False)
+def test_a_disk_of_an_earlier_release_opens_without_alarm_unless_it_is_a_copy(tmp_path):
+    """Bug 1127."""
+    for value in (b"0", b"1"):
+        start(tmp_path, {"a": value}, notices_restores=False)
+        shell(tmp_path, "sleep 1.05")
     back_up(tmp_path)
     assert start(tmp_path, {"a": b"2"}) == {"a": b"1"}
-    shell(tmp_path, RESTORES["cp -a over the files"])
-    assert DISK_RESTORED in start(tmp_path)
+    for restore in ("cp -a over the files", "tar into an empty folder", "the folder is replaced"):
+        shell(tmp_path, RESTORES[restore])
+        assert DISK_RESTORED in start(tmp_path), restore
+
+
+def start_with_its_note(folder, changes=None, site="site"):
+    """Says how the disk was judged."""
+    with opened(folder, start_note=StartNote(folder / "d.key", "d", site)) as disk:
+        found = disk.load()
+        disk.commit({DISK_RESTORED: None, **(changes or {"a": b"1"})})
+        if not found:
+            return "lost" if disk.follows_lost_file_of(site) else "new"
+        return "copy" if DISK_RESTORED in found else "sound"
+
+
+def test_an_empty_disk_is_new_only_at_the_first_start_on_its_site(tmp_path):
+    for site, verdict in (("one", "new"), ("one", "lost"), ("one", "lost"), ("another", "new")):
+        shutil.rmtree(tmp_path / "state", ignore_errors=True)
+        assert [start_with_its_note(tmp_path, site=site) for _ in range(2)] == [verdict, "sound"]
+
+
+def test_the_originals_of_a_move_are_no_better_than_a_backup(tmp_path):
+    """Bug 1127."""
+    assert start_with_its_note(tmp_path) == "new"
+    shell(tmp_path, "sleep 0.02 && mv state other && cp -a other state")
+    for _ in range(3):
+        assert [start_with_its_note(tmp_path) for _ in range(2)] == ["copy", "sound"]
+        shell(tmp_path, "mv state x && mv other state && mv x other")
+
+
+def test_the_right_disk_comes_back_after_a_start_on_an_empty_one(tmp_path):
+    start_with_its_note(tmp_path)
+    shell(tmp_path, "mv state right")
+    assert start_with_its_note(tmp_path) == "lost"
+    shell(tmp_path, "rm -r state && mv right state")
+    assert start_with_its_note(tmp_path) == "sound"
+
+
+@pytest.mark.parametrize("mishap", ["rm d.started", "echo > d.started", "rm d.started && mkdir d.started"])
+def test_a_note_that_is_missing_torn_or_cannot_be_written_raises_no_alarm(tmp_path, mishap):
+    start_with_its_note(tmp_path)
+    shell(tmp_path, mishap)
+    assert [start_with_its_note(tmp_path) for _ in range(2)] == ["sound"] * 2
 
 
 def test_a_new_disk_ignores_the_mark_of_the_one_that_it_replaces(tmp_path):

@@ -58,7 +58,9 @@ class GrowingSite(Site):
         return host.node.requests.health(host.clock())
 
     def confirm_plan(self, version):
-        return self.ask(lambda station, now, reply: station.requests.confirm_plan(version, now, reply)).code
+        return self.ask(
+            lambda station, now, reply: station.requests.confirm_plan(version, now, reply, 0)
+        ).code
 
 
 def grown_and_restored(*, ejects_off_s, added_off_s):

@@ -53,7 +53,9 @@ class HeldSite(Site):
         """A growth restarts the first stations, and their only keeper is off."""
         version = self.plans[-1].version
         for node in self.first:
-            self.simulation.hosts[node].call(lambda one, now: one.requests.confirm_plan(version, now, bool))
+            self.simulation.hosts[node].call(
+                lambda one, now: one.requests.confirm_plan(version, now, bool, 0)
+            )
 
     def restore(self, plan):
         self.stop(*self.first, for_s=1)

@@ -267,7 +267,7 @@ def test_a_station_whose_plan_is_confirmed_gives_outcomes_though_no_eject_statio
     site.simulation.inject(FaultSpec(kind="crash", for_s=0.01), [HOME, HOME + 1])
     site.run(1)
     for at in (HOME, HOME + 1):
-        site.ask(lambda station, now, reply: station.requests.confirm_plan(1, now, reply), at)
+        site.ask(lambda station, now, reply: station.requests.confirm_plan(1, now, reply, 0), at)
     site.run(59)
     assert site.read("P").status.reason == "eject_down"
 

@@ -33,7 +33,7 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     for _ in range(4):  # a word ends only the wait that is under way
         if not stage.ready(site.in_service(), 10):
             for station in site.in_service():
-                path = "/v1/station/confirm-plan?version=2"
+                path = "/v1/station/confirm-plan?version=2&write_offs=3"
                 writer.insist({"station": station, "method": "POST", "path": path}, 2)
     need(stage.ready(site.in_service(), 0), "the others did not go on")
     if new_plan:

@@ -17,7 +17,11 @@ them. One stolen key must not stop a site, so a ledger of three or more takes tw
 The owner needs more than that, since the mirrors that let it in may have been written off, and its disk may
 be too old to know. It takes office only once the three keepers that its header names have *vouched* for the
 ledger: half of them know of nothing that it lacks, and most have stored its last write-off. So any later
-start hears from a keeper that knows of that write-off. Only an operator's word replaces a silent keeper's.
+start hears from a keeper that knows of that write-off. An operator can *waive* the silent keepers, but only
+by saying what they would have said: how many stations are written off. A word for the plan does not do that.
+
+A ledger that has gone back may only have been started on the wrong disk. Until its loss is accepted, the
+keepers are told only of what a client or a robot can have acted on, so the right disk can still come back.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -49,6 +53,11 @@ class _Keeper:
     sent: Checkpoint | None = None
     sent_at: float = -inf
     owes_since: float = inf
+
+
+def has_proved_loss(header: LedgerHeader) -> bool:
+    """And no operator has accepted it yet."""
+    return header.undone_epoch > header.accepted_epoch
 
 
 def missing_from(
@@ -89,11 +98,11 @@ class Checkpoints:
         self._count = self._turn = 0
         self._must_be_vouched = env.me == owner and not is_mirror(owner)  # a mirror has no tasks of its own
         self._vouched_volume: int | None = None
-        self._is_confirmed = False  # by an operator, during the wait for the keepers that is now under way
+        self._is_waived = False  # by an operator, during the wait for the keepers that is now under way
         self.on_plan()
 
     def on_plan(self) -> None:
-        self._planned, self._is_confirmed = planned_keepers(self._env.context, self._owner), False
+        self._planned, self._is_waived = planned_keepers(self._env.context, self._owner), False
         self.choose_keepers()
 
     def choose_keepers(self) -> None:
@@ -145,11 +154,11 @@ class Checkpoints:
     @property
     def awaited(self) -> list[NodeId]:
         """The keepers without whose answers no generation may be formed from disks alone."""
-        if self._env.plan_witnesses.confirmed_by_operator:
+        if self._env.plan_witnesses.keepers_waived_by_operator:
             return []
         short = [group for group in self._groups if not _most(group, self._has_answered)]
         unheard = sorted({eject for group in short for eject in group if not self._has_answered(eject)})
-        if self._is_small and self._env.plan_witnesses.are_needed():
+        if self._is_small and self._env.plan_witnesses.has_few_hosts():
             return unheard
         return [eject for eject in unheard if not self._is_silent(self._keepers[eject])]
 
@@ -183,14 +192,14 @@ class Checkpoints:
         }
         return sorted(lacking) or self.keepers
 
-    def confirm(self) -> None:
+    def waive(self) -> None:
         """An operator's word stands in for the keepers in this wait, and in no later one."""
-        self._is_confirmed = True
+        self._is_waived = True
 
     def on_install(self, volume: int) -> None:
         """Call it before the storage installs a generation. A new volume begins a new wait."""
         installed = self._storage.metadata.installed
-        self._is_confirmed &= installed == NO_BALLOT or installed.volume == volume
+        self._is_waived &= installed == NO_BALLOT or installed.volume == volume
 
     def count_vouchers(self) -> None:
         """For a replica that works in a generation."""
@@ -202,14 +211,14 @@ class Checkpoints:
         return not self._must_be_vouched or self._vouched_volume == self._storage.metadata.installed.volume
 
     def _has_vouched(self, group: Group) -> bool:
-        is_stored = self._is_confirmed or _most(group, self._knows_the_volume)
+        is_stored = self._is_waived or _most(group, self._knows_the_volume)
         return is_stored and 2 * sum(map(self._knows_no_better, group)) >= len(group)
 
     def _knows_no_better(self, eject: NodeId) -> bool:
         """An operator stands in only for a keeper that is silent, or that the plan has removed."""
         if self._has_answered(eject):
             return eject not in self._unjudged
-        return self._is_confirmed and (eject not in self._keepers or self._is_silent(self._keepers[eject]))
+        return self._is_waived and (eject not in self._keepers or self._is_silent(self._keepers[eject]))
 
     def _knows_the_volume(self, eject: NodeId) -> bool:
         """By its last answer, which may be from before this replica's start."""
@@ -228,17 +237,23 @@ class Checkpoints:
 
     def begin(self, initial: Snapshot) -> None:
         """A generation is established. The last commit before it may have reached no keeper."""
-        if row := max(initial.rows.values(), key=_number, default=None):
+        if row := max(filter(self._matters, initial.rows.values()), key=_number, default=None):
             self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0, initial.header.drain_version)
         elif self._storage.metadata.installed.volume:
             self._offer(None, 0, 0, 0, 0)
 
-    def add(self, row: Row | None, commits: Commits) -> Checkpoint:
+    def add(self, row: Row | None, commits: Commits) -> Checkpoint | None:
         """A quorum holds this row, or else the header. Only their clocks order two replicas' commits."""
+        if row and not self._matters(row):
+            return None
         self._count = max(self._count + 1, int(self._env.context.wall() * 1000))
         header = commits.header if row else self._storage.header
         highest_number = max(commits.highest_number, _number(row) if row else 0)
         return self._offer(row, self._storage.header.epoch, highest_number, self._count, header.drain_version)
+
+    def _matters(self, row: Row) -> bool:
+        is_only_found = row.adopted and row.open and not row.picked
+        return not (has_proved_loss(self._storage.header) and (row.is_page or is_only_found))
 
     def holds_back(self, checkpoint: Checkpoint) -> bool:
         """Whether its row must not count as committed yet."""

@@ -230,8 +230,12 @@ class LocalReplicas:
     def confirm_plan(self) -> None:
         """An operator's word that this plan is the newest, in place of the eject stations'."""
         self._env.plan_witnesses.confirmed_by_operator = True
-        self.own.on_plan_confirmed()
         self._consider_founding()
+
+    def waive_keepers(self) -> None:
+        """An operator's word that this station knows of every write-off, in place of the silent keepers'."""
+        self._env.plan_witnesses.keepers_waived_by_operator = True
+        self.own.waive_keepers()
 
     def answer_probe(self, sender: NodeId, message: object) -> bool:
         """True if the message was a mere question, and has been answered. Otherwise nothing is done."""

@@ -3,7 +3,6 @@
 Each epoch counts from a random start, far above the numbers before it. This history never commits a number
 in between, so one that a client has been shown comes from a history that was lost. A page keeps the latest
 jumps. It is written with an epoch's first number, so restarts of an idle station don't fill it.
-A ledger's first epoch follows no other, and writes none.
 """
 
 import struct

@@ -56,7 +56,7 @@ def cannot_be_denied(generation: Generation, left: Mapping[NodeId, ReplicaStatus
     )
 
 
-def as_sealed(row: Row, committed_upto: int, wall: float, *, is_undeniable: bool = False) -> Row | None:
+def as_sealed(row: Row, committed_upto: int, wall: float, is_undeniable: bool = False) -> Row | None:
     """What a volume that decides nothing about this task can say of it, or None if it may not be saved.
 
     Only a saved task is picked up or given an outcome, and only a receipt makes one `delivered`.
@@ -72,11 +72,11 @@ def as_sealed(row: Row, committed_upto: int, wall: float, *, is_undeniable: bool
     return replace(row, void=True, end=RowOutcome(OutcomeKind.UNCONFIRMED, at=wall))
 
 
-def sealed(state: Snapshot, committed_upto: int, wall: float, *, is_undeniable: bool) -> Snapshot:
+def sealed(state: Snapshot, committed_upto: int, wall: float, is_undeniable: bool) -> Snapshot:
     rows: dict[str, Row] = {}
     tombstones, unknown = Tombstones(state.rows.values()), []
     for task, row in state.rows.items():
-        if kept := as_sealed(row, committed_upto, wall, is_undeniable=is_undeniable):
+        if kept := as_sealed(row, committed_upto, wall, is_undeniable):
             rows[task] = kept
         elif tombstone := Tombstone.of(row):
             unknown.append(tombstone)

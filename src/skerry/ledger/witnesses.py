@@ -126,7 +126,7 @@ class PlanWitnesses:
     def on_plan(self) -> None:
         self._unheard = dict.fromkeys(self._context.floor.eject_ids)  # as witnesses; the next to ask is first
         self._on_new_disks: set[NodeId] = set()  # they have answered, but not as witnesses
-        self.confirmed_by_operator = False
+        self.confirmed_by_operator = self.keepers_waived_by_operator = False
 
     def on_heard(self, node: NodeId, *, disk_is_new: bool) -> bool:
         """True if it had not been heard as a witness."""
@@ -169,8 +169,9 @@ class PlanWitnesses:
         return ejects_by_plan(self._context.floor.eject_ids, self._context.plan_port.earlier_eject_counts)
 
     def are_needed(self) -> bool:
-        if self.confirmed_by_operator:
-            return False
+        return not self.confirmed_by_operator and self.has_few_hosts()
+
+    def has_few_hosts(self) -> bool:
         in_use: set[str] = set()
         for station, host in self._placement.hosts.items():  # every turn asks, so it stops early
             if station not in self._retired:

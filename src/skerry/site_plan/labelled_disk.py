@@ -62,7 +62,7 @@ class LabelledDisk:
         state: "LabelledDisk | None" = None,
         known: SignedPlan | None = None,
     ) -> None:
-        """`lost` says that a disk which is still empty takes the place of a corrupt one. `state` is the
+        """`lost` says that a disk which is still empty takes the place of another. `state` is the
         node's state disk, from which the migration of its belt or deck may read. `known` is a plan of
         this site that has been read already, which saves a second copy if the disk has the same."""
         self.site = site

@@ -5,8 +5,9 @@ task may read `unconfirmed` on one side while the other knows better. But it has
 which the world bears out, and at most one pickup, and nobody denies it once it has been shown.
 
 A station that joins the written-off with another disk has forgotten its tasks, and only its keepers can tell
-it so. It may deny a task, or save a repeat again, only if an operator has confirmed its plan in their place,
-or an eject station has lost its disk since the cut (docs/known-issues.md, "What no node can know").
+it so. It may deny a task, or save a repeat again, only if a keeper does not know of the write-off: an
+operator has waived the keepers before they had stored it, or an eject station has lost its disk since the cut
+(docs/known-issues.md, "What no node can know").
 """
 
 from collections import Counter, defaultdict
@@ -107,7 +108,7 @@ class WriteOffWitness:
         notes = (note for note in history.of(events.Note) if note.node == deserter and note.t >= since_s)
         losses = (down for down in history.of(events.Down) if down.disk != "kept" and down.t >= since_s)
         ejects = self._simulation.fleet_setup.ejects
-        return any(note.what == "plan_confirmed" for note in notes) or any(
+        return any(note.what == "plan_confirmed" and note.fields["waives_keepers"] for note in notes) or any(
             one.node in ejects for one in losses
         )
 

@@ -148,16 +148,26 @@ class OperatorRequests(Answering):
         answers = self._polled(lambda _: self._intake.name_head(stop, barcode, admit))
         self._ask_intake(now, self.stamps.marking(me, stamp, reply), answers, ReadEvidence(self._own))
 
-    def confirm_plan(self, version: int, now: float, reply: Reply) -> None:
-        """An operator says which plan is the newest: 200, or 409 if this station has another."""
+    def confirm_plan(self, version: int, now: float, reply: Reply, write_offs: int | None = None) -> None:
+        """An operator says which plan is the newest, and perhaps how many stations have been written off,
+        which waives the silent keepers. 200, or 409 if this station knows otherwise."""
         if version != (held := self._context.plan_port.version):
             detail = f"this station has version {held} of the plan: start it with the newest site.plan"
             reply(TaskResponse(StatusCode.CONFLICT, detail=detail))
             return
+        if write_offs not in (None, known := len(self._registry.written_off)):
+            detail = (
+                f"this station knows of {known} stations that were written off, and not {write_offs}: "
+                "let it reach the stations that are in service, or its keepers"
+            )
+            reply(TaskResponse(StatusCode.CONFLICT, detail=detail))
+            return
         self._wake_up(now)
+        if write_offs is not None:
+            self._ledgers.waive_keepers()
         self._ledgers.confirm_plan()
         self._plan_confirmation.confirm()
-        self._context.recorder.event("plan_confirmed", version=version)
+        self._context.recorder.event("plan_confirmed", version=version, waives_keepers=write_offs is not None)
         reply(TaskResponse(StatusCode.OK))
 
     def drain(self, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:

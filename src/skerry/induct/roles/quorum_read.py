@@ -87,6 +87,8 @@ class ReadEvidence:
             return True
         if not self._ledger.recovered or self._ledger.keepers_yet_to_vouch:
             return False
+        if not self._ledger.header.epoch:  # its owner has yet to say whether it replaces a lost ledger
+            return False
         if self._ledger.header.horizon != self._horizon:
             self._begin()
         if isinstance(answer, OutcomeListing) and answer.code is StatusCode.GONE:

@@ -230,7 +230,8 @@ class Readiness:
 def _awaits_checkpoint(ejects: list[NodeId]) -> str:
     return (
         f"catching up: waiting for the ledger's checkpoint from its keepers, {in_words(ejects)}. "
-        "Start them, or mend their wire or disks. If you can't, see 'Confirm a plan' in the runbook"
+        "Start them, or mend their wire or disks. If you can't, state the site's write-offs, "
+        "as 'Confirm a plan' in the runbook says"
     )
 
 

@@ -123,12 +123,16 @@ async def dismiss_restore(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
 
 
 @router.post("/station/confirm-plan", responses=documented(409))
-async def confirm_plan(backend: GivenBackend, version: int) -> Done:
+async def confirm_plan(backend: GivenBackend, version: int, write_offs: int | None = None) -> Done:
     """This version of the plan is the newest, so serve on it without waiting for witnesses.
+
+    `write_offs` is how many stations have ever been written off. Only with it does the station stop waiting
+    for its silent keepers.
 
     While the station answers no other request, this one has to come from its own machine.
     """
-    answer = await backend.runner.ask(partial(backend.station.requests.confirm_plan, version))
+    confirm = partial(backend.station.requests.confirm_plan, version, write_offs=write_offs)
+    answer = await backend.runner.ask(confirm)
     return _done(answer, "the plan is confirmed")
 
 

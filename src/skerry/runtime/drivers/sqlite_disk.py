@@ -18,7 +18,8 @@ has to be noticed, one slot is synced before the other is written, and two bad s
 That sync may *lag*, so that a commit takes only one. Damage then goes unnoticed only in the commits of the
 last seconds before a power cut, and the file passes for an old one, which mirrors elsewhere make up for.
 
-A disk that notices restores (`restore_mark.py`) keeps its entries after one, and gains `DISK_RESTORED`.
+A disk that notices restores (`restore_mark.py`, `start_note.py`) keeps its entries after one, and gains
+`DISK_RESTORED`.
 """
 
 import glob
@@ -35,7 +36,8 @@ from pathlib import Path
 
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.ports import DISK_RESTORED, DiskError
-from skerry.runtime.drivers.restore_mark import RestoreMark
+from skerry.runtime.drivers.restore_mark import RestoreMark, was_written_in_place
+from skerry.runtime.drivers.start_note import StartNote
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +56,9 @@ _KEPT_ASIDE = 3
 _READ_BYTES = 1 << 20
 _COMMITS_KEY = "disk/commits"
 _MARK_KEY = "disk/mark"
-_OWN_KEYS = _COMMITS_KEY, _MARK_KEY
+_STARTS_KEY = "disk/starts"
+_OWN_KEYS = _COMMITS_KEY, _MARK_KEY, _STARTS_KEY
+_NODES_ENTRIES = "entries WHERE key NOT IN (?, ?, ?)"
 _COUNT_BYTES = 8
 _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil both
 _PROBE_EVERY_S = 5.0
@@ -98,8 +102,10 @@ class SqliteDisk:
         syncs_count: bool = False,
         count_lags: bool = False,
         notices_restores: bool = False,
+        start_note: StartNote | None = None,
     ) -> None:
-        """A count that lags is synced by `is_writable`."""
+        """A count that lags is synced by `is_writable`. Only a disk that notices restores takes a note."""
+        self._start_note, noted = start_note, start_note.starts if start_note else 0
         self._path, self._syncs_count, self._count_lags = path, syncs_count, count_lags
         self._synced_count, self._sync_count_at = 0, -inf
         self._failing, self._tried_at = False, -inf
@@ -107,14 +113,19 @@ class SqliteDisk:
         self._slots = list(_SLOTS)  # the first may not have been synced
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
+            is_in_place = notices_restores and was_written_in_place(path, Path(f"{path}-wal"))
             self._db = _open_or_replace(path)
             if count_lags:
                 self._db.executescript(_LONG_LOG)
             self._commits = max(_commits_in(self._db), _read_count(path) or 0)
             self._mark, self._found = None, dict[str, bytes]()  # entries that the file has yet to get
             if notices_restores:
-                self._mark = RestoreMark(path, _value_of(self._db, _MARK_KEY), _commits_in(self._db))
-                if self._mark.shows_a_copy and _has_entries(self._db):
+                identity, has_entries = _value_of(self._db, _MARK_KEY), _has_entries(self._db)
+                self._mark = RestoreMark(path, identity, _commits_in(self._db), is_in_place=is_in_place)
+                starts = int.from_bytes(_value_of(self._db, _STARTS_KEY) or b"")
+                # An empty disk does not count, so that the right one can come back after a start by mistake.
+                self._starts = max(starts + 1, noted + has_entries)
+                if has_entries and (self._mark.shows_a_copy or starts < noted):
                     log.warning("disk_restored", extra={"path": str(path)})
                     self._found[DISK_RESTORED] = b""
             with suppress(DiskError):
@@ -125,9 +136,12 @@ class SqliteDisk:
             failure = DiskLocked if hint else BadInput if isinstance(error, _WRONG_PATH) else RunFailed
             raise failure(f"{path}: can't open the node's disk: {error}{hint}") from None
 
-    def follows_corrupt_file_of(self, site: str) -> bool:
+    def follows_lost_file_of(self, site: str) -> bool:
         """A corrupt file can't say whose it was, so it counts unless its note names another site."""
-        return any(_site_of(aside) in ("", site) for aside in _files_set_aside(self._path))
+        has_started_before = self._start_note is not None and self._start_note.starts > 0
+        return has_started_before or any(
+            _site_of(aside) in ("", site) for aside in _files_set_aside(self._path)
+        )
 
     def disown_files_of_earlier_releases(self) -> None:
         """For a site that none of them has run. Only they set a file aside without even an empty note."""
@@ -145,7 +159,7 @@ class SqliteDisk:
     def load(self) -> Mapping[str, bytes]:
         """A node calls it as it starts, and must not take a read that failed for an empty disk."""
         try:
-            entries = self._db.execute("SELECT key, value FROM entries WHERE key NOT IN (?, ?)", _OWN_KEYS)
+            entries = self._db.execute(f"SELECT key, value FROM {_NODES_ENTRIES}", _OWN_KEYS)
             return dict(chain(entries, self._found.items()))
         except sqlite3.Error as error:
             raise RunFailed(f"{self._path}: can't read the node's disk: {error}") from None
@@ -191,7 +205,7 @@ class SqliteDisk:
         """With its number only in its log, a file that lost the log would pass for an older release's."""
         try:
             if _is_unnumbered(self._db):
-                self._write({})
+                self._write(self._found)
             if self._mark:
                 self._renew_mark(self._mark)
             if self._commits:
@@ -208,8 +222,10 @@ class SqliteDisk:
         """After a crash at any point, the next start comes to the same verdict as this one."""
         identity = mark.make(_commits_in(self._db), keeps_evidence=bool(self._found))
         _sync_folder(self._path)
-        self._write({_MARK_KEY: identity, **self._found})
+        self._write({_MARK_KEY: identity, _STARTS_KEY: self._starts.to_bytes(_COUNT_BYTES), **self._found})
         self._found = {}
+        if self._start_note:
+            self._start_note.write(self._starts)
         mark.remove_earlier()
 
     def _write(self, changes: Mapping[str, bytes | None]) -> None:
@@ -340,7 +356,7 @@ def _value_of(db: sqlite3.Connection, key: str) -> bytes | None:
 
 
 def _has_entries(db: sqlite3.Connection) -> bool:
-    return db.execute("SELECT 1 FROM entries WHERE key NOT IN (?, ?)", _OWN_KEYS).fetchone() is not None
+    return db.execute(f"SELECT 1 FROM {_NODES_ENTRIES}", _OWN_KEYS).fetchone() is not None
 
 
 def _is_unnumbered(db: sqlite3.Connection) -> bool:

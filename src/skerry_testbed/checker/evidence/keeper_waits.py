@@ -41,7 +41,11 @@ class KeeperWaits:
             crash.end for crash in not_empty if crash.disk != "empty" and founded_s <= crash.start
         }
         self._plans = evidence.ejects_in_plan.get(own, [])
-        self._confirmations = evidence.plan_confirmations.get(own, [])
+        self._confirmations = [
+            note.t
+            for note in evidence.history.of(events.Note)
+            if (note.node, note.what) == (own, "plan_confirmed") and note.fields.get("waives_keepers", True)
+        ]
         write_offs = (event.t for event in evidence.history.of(events.Retire) if event.accept_loss)
         self._written_off_s = min(write_offs, default=math.inf)
         ejects = sorted(
