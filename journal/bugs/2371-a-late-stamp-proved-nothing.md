@@ -10,8 +10,8 @@ A stamp was compared with the highest number that the sequencer had inherited. A
 With the first number of each epoch, the sequencer writes the numbers that it has jumped over into a page (`ledger/skipped_numbers.py`). A stamp from such a jump proves a loss.
 The page has the last 32 jumps. Those from before a loss or a write-off are ignored, since two histories may have been joined there.
 
-## What is left
-A ledger's first epoch writes no page. So if every disk of the site is emptied in that epoch, and the new ledger saves a task and restarts before any old stamp comes, such a stamp is noticed only if its number is above the new ledger's first. With that page too, 65 more tests would have had to change, since they take a new ledger's rows for its tasks.
+## The first epoch
+At first a ledger's first epoch wrote no page, so a stamp could miss the loss of every disk. [It does now](../4342-an-empty-disk-proves-nothing.md), and `test_a_stamp_proves_a_loss_after_a_new_ledger_has_saved_tasks_and_restarted` shows that.
 
 ## Test
 `test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarted` in `tests/ledger/test_restored_disks.py`.

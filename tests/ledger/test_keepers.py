@@ -113,6 +113,21 @@ def test_a_start_after_its_keepers_were_removed_waits_for_an_operator_once():
     assert serves(site) and keepers(site) == SECOND
 
 
+@pytest.mark.parametrize("lacks", ["nothing", "a station", "its disk", "the last keeper"])
+def test_a_start_does_without_removed_keepers_once_every_other_witness_has_answered(lacks):
+    """Bug 4076."""
+    site = FakeSite(6, robots=0, chutes=NINE)
+    site.run(2)
+    site.cut = {"a station": {site.inducts[-1]}, "the last keeper": ejects(0)}.get(lacks, set())
+    site.crash(HOME, "empty" if lacks == "its disk" else "kept")
+    replan(site, site.inducts[::-1], removed=ejects(3, 6))
+    assert serves(site) == (lacks == "nothing")
+    assert ("has removed eject-3, eject-6" in site.get(HOME, "health").detail) == (lacks != "nothing")
+    site.cut = set()
+    site.run(5)
+    assert serves(site, "later") == (lacks != "its disk")
+
+
 def join_the_written_off(story: WriteOff, *, hears: set[int]) -> None:
     site = story.site
     site.crash(HOME, "old", for_s=1)

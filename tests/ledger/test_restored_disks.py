@@ -154,7 +154,7 @@ def test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarte
 
 
 def test_a_stamp_proves_a_loss_after_a_new_ledger_has_saved_tasks_and_restarted():
-    """Bug 2371. Each ledger counts from a random start, so the stamp may be above or below the new numbers."""
+    """Bug 2371. Each ledger counts from a random start, so the stamp may be below the new numbers."""
     site = FakeSite(1, robots=0)
     for _ in range(8):
         end(site, "p")

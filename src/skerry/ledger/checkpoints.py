@@ -97,6 +97,7 @@ class Checkpoints:
         self._latest: Checkpoint | None = None
         self._count = self._turn = 0
         self._must_be_vouched = env.me == owner and not is_mirror(owner)  # a mirror has no tasks of its own
+        self._began_intact = storage.metadata.installed != NO_BALLOT and not storage.metadata.is_restored
         self._vouched_volume: int | None = None
         self._is_waived = False  # by an operator, during the wait for the keepers that is now under way
         self.on_plan()
@@ -130,6 +131,11 @@ class Checkpoints:
     def keepers(self) -> list[NodeId]:
         """Those that the header names. A write-off has reached at least one of them."""
         return sorted({eject for group in self._named for eject in group})
+
+    @property
+    def removed(self) -> list[NodeId]:
+        """Those that the header names, and the plan has no longer."""
+        return [eject for eject in self.keepers if eject not in self._keepers]
 
     def names_to_write(self, committed: LedgerHeader) -> KeeperNames | None:
         """For the sequencer: the next step towards the planned keepers, once most have the checkpoint."""
@@ -212,7 +218,14 @@ class Checkpoints:
 
     def _has_vouched(self, group: Group) -> bool:
         is_stored = self._is_waived or _most(group, self._knows_the_volume)
-        return is_stored and 2 * sum(map(self._knows_no_better, group)) >= len(group)
+        is_heard = 2 * sum(map(self._knows_no_better, group)) >= len(group)
+        return is_stored and (is_heard or self._can_do_without_the_removed(group))
+
+    def _can_do_without_the_removed(self, group: Group) -> bool:
+        """Every station that has made a write-off would tell of it, and so would this station's own disk."""
+        left = [eject for eject in group if eject in self._keepers]
+        has_heard_all = self._began_intact and self._env.in_service() <= self._env.told_by
+        return bool(left) and all(map(self._knows_no_better, left)) and has_heard_all
 
     def _knows_no_better(self, eject: NodeId) -> bool:
         """An operator stands in only for a keeper that is silent, or that the plan has removed."""

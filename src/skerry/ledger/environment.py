@@ -25,6 +25,7 @@ class ReplicaEnvironment:
     retired: set[NodeId]  # only `LocalReplicas` adds to it
     written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
     with_history: set[NodeId] = field(default_factory=set)  # likewise: see `Replica.has_history`
+    told_by: set[NodeId] = field(default_factory=set)  # likewise: see `LocalReplicas.told_by`
 
     @property
     def me(self) -> NodeId:

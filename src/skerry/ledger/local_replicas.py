@@ -74,7 +74,8 @@ class LocalReplicas:
         if DISK_RESTORED in stored and all(storage.flush() for storage in self._storages.values()):
             with suppress(DiskError):  # the next start would then doubt the disk again
                 disk.commit({DISK_RESTORED: None})
-        self.told_by = {context.me}
+        self._env.told_by.add(context.me)
+        self.told_by = self._env.told_by
         """The stations that have passed on all their drains and retirements since this one started."""
         self.told_by_founded = {context.me}
         """Those of them that had a ledger of their own when they said so."""
@@ -259,6 +260,7 @@ class LocalReplicas:
             if message.has_told_you_all:
                 self._answered_at = now if sender not in self.told_by else self._answered_at
                 self.told_by.add(sender)
+                self.own.on_told()
                 if message.has_own_ledger:
                     self.told_by_founded.add(sender)
             is_told = message.has_told_you_all or self.has_caught_up()

@@ -99,7 +99,7 @@ class Readiness:
                 "POST /v1/station/confirm-plan?version=N, where N is the version of the site's newest plan"
             )
         if ejects := ledger.awaited_keepers:
-            return _awaits_checkpoint(ejects)
+            return _awaits_checkpoint(ejects, ledger.removed_keepers)
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
@@ -118,7 +118,7 @@ class Readiness:
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
         if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
-            return _awaits_checkpoint(ejects)
+            return _awaits_checkpoint(ejects, ledger.removed_keepers)
         if held is self._own and ledger.has_copy_to_take and ledger.in_touch:
             return "catching up: taking back what this station saved before the write-off"
         if held is self._own and ledger.must_grow and ledger.in_touch:
@@ -227,11 +227,13 @@ class Readiness:
         return Protection.REDUCED if lacks else Protection.FULL, lacks
 
 
-def _awaits_checkpoint(ejects: list[NodeId]) -> str:
+def _awaits_checkpoint(ejects: list[NodeId], removed: list[NodeId]) -> str:
+    remedy = "Start them, or mend their wire or disks"
+    if removed:
+        remedy = f"The plan has removed {in_words(removed)}, so start every other keeper and induct station"
     return (
-        f"catching up: waiting for the ledger's checkpoint from its keepers, {in_words(ejects)}. "
-        "Start them, or mend their wire or disks. If you can't, state the site's write-offs, "
-        "as 'Confirm a plan' in the runbook says"
+        f"catching up: waiting for the ledger's checkpoint from its keepers, {in_words(ejects)}. {remedy}. "
+        "If you can't, state the site's write-offs, as 'Confirm a plan' in the runbook says"
     )
 
 
