@@ -55,7 +55,7 @@ def last_read(task: Task) -> Event:
 
 
 def lose(task: Task) -> None:
-    last_read(task).update(status=404, answer={}, type="application/problem+json", name_station=True)
+    last_read(task).update(status=404, answer={}, type="application/problem+json")
 
 
 def rewrite(task: Task, **fields: Any) -> None:

@@ -68,6 +68,7 @@ class Warehouse:
     def read(
         self, parcel: Parcel, station: str | None = None, newest: bool = False, name_station: bool = True
     ) -> tuple[int, Any]:
+        name_station |= station not in (None, parcel.induct)  # or it would ask about that station's own task
         query = [f"induct={parcel.induct}"] * name_station + [f"attempt={parcel.attempt}"] * (not newest)
         status, answer, _ = send(
             self.site,
@@ -77,7 +78,6 @@ class Warehouse:
             op="read",
             task=parcel.name,
             newest=newest,
-            name_station=name_station,
         )
         if answer.get("state") and answer["attempt"] == parcel.attempt:
             parcel.saved, parcel.ended = True, answer["state"] in ENDED

@@ -40,7 +40,7 @@ def test_every_route_tells_the_outcome_and_the_next_attempt(story):
     answers = [
         site.submit("missed"),
         site.insist("GET", "/v1/tasks/missed"),
-        site.insist("GET", "/v1/tasks/missed", MIRROR),
+        site.insist("GET", f"/v1/tasks/missed?induct={HOME}", MIRROR),
         site.insist("POST", "/v1/tasks/missed/cancel"),
         site.insist("POST", "/v1/tasks/missed/redirect", json={"eject": "eject-1"}),
         site.insist("PATCH", "/v1/tasks/missed", json={"priority": 1}),

@@ -101,7 +101,7 @@ def test_a_removed_station_s_tasks_are_read_and_its_address_serves_nobody_in_its
         site.unplug_dock("eject-0")  # the robot will have nowhere to unload
         site.submit("P", at="induct-2")
         site.await_state("P", "picked_up", at="induct-2")
-        eventually(lambda: site.ask("GET", "/v1/tasks/P").json().get("state") == "picked_up")
+        site.await_state("P?induct=induct-2", "picked_up")
         site.kill("eject-0", "induct-2")
         assert skerry("plan", "remove", "induct-2", "--site", site.folder).returncode == 0
         done = skerry("plan", "apply", "--yes", "--patience", 60, "--site", site.folder)

@@ -72,7 +72,10 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         page.get_by_role("button", name="Put back in service").click()
         expect(page.locator("#state")).to_have_text("picked up")
         eventually(
-            lambda: hub.transport.ask("induct-1", "GET", "/v1/tasks/second").body.get("state") == "picked_up"
+            lambda: (
+                hub.transport.ask("induct-1", "GET", "/v1/tasks/second?induct=induct-0").body.get("state")
+                == "picked_up"
+            )
         )
         site.kill("induct-0")
         expect(page.locator("#note")).to_contain_text("induct-0 is down")

@@ -29,8 +29,8 @@ def test_no_two_answers_contradict_each_other(seeds):
     assert reached["operator: write-off behind a cut"] and reached["write-offs: answers judged"] > 1000
 
 
-def deciding_alone(row, committed_upto, wall, real=volumes.as_sealed):
-    kept = real(row, committed_upto, wall)
+def deciding_alone(row, committed_upto, wall, *more, real=volumes.as_sealed):
+    kept = real(row, committed_upto, wall, *more)
     return replace(kept, end=RowOutcome(OutcomeKind.CARRIER_LOST)) if kept and row.open else kept
 
 

@@ -8,6 +8,7 @@ import pytest
 from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite, on_time
+from tests.induct.fakes import Point
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import in_a_word, read
 
@@ -15,7 +16,7 @@ SEALS = [(3, dead) for dead in combinations(range(3), 2)] + [(4, (0, 1)), (4, (2
 
 
 def write_off(site: FakeSite, dead: tuple[int, ...], *, restarts: bool = False) -> int:
-    """Whatever is on the wire is lost. Returns a station that is left."""
+    """Returns a station that is left."""
     left = [station for station in site.inducts if station - HOME not in dead]
     site.cut = set(site.inducts)
     for station in site.inducts:
@@ -60,6 +61,13 @@ def test_so_does_a_task_that_was_given_up(asked):
 def test_a_task_is_listed_and_gets_an_outcome_if_stations_die_at_the_instant_of_its_201(stations, dead):
     site = FakeSite(stations, robots=0)
     site.run(2)
+    ledger = site.nodes[HOME]._own.ledger
+
+    def loses_the_news(point: Point) -> float:
+        is_saved = any(not row.is_page for row in ledger.committed.values())
+        return math.inf if is_saved and point.what == "wire" else 0.0
+
+    site.fate = loses_the_news
     assert site.submit("p") is StatusCode.SAVED
     left = write_off(site, dead)
     assert [task.reason for task in site.get(left, "page", Query(induct=HOME)).tasks] == ["unconfirmed"]

@@ -221,16 +221,17 @@ def one_disk_gives_back_only_what_it_knows_to_be_committed():
 
 
 def a_recovery_quorum_gives_back_all_that_was_committed():
-    """The stations are killed before any disk says that the cancel is committed."""
+    """The stations are killed before any disk says that the last task is committed."""
     story = with_tasks()
     story.cut()
-    assert story.cancel("open") == "cancelled"
+    assert (story.cancel("open"), story.save("last")) == ("cancelled", "waiting")
     stop(story, story.far)
     story.write_off()
     for station in story.far:
         story.site.start(station)
     story.heal()
     assert story.read("open") == "cancelled", "an outcome is lost"
+    assert story.read("last") == "unconfirmed", "a task is lost"
     story.check_stream()
 
 

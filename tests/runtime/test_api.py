@@ -165,7 +165,7 @@ def outcomes_across_a_lost_disk(site):
         cursor = next(line for line in stream.iter_lines() if line.startswith("id: ")).removeprefix("id: ")
     submit_and_cancel(site, "unseen")
     site.kill("induct-0")
-    assert site.insist("GET", "/v1/tasks/unseen", "induct-1").json()["state"] == "cancelled"
+    assert site.insist("GET", "/v1/tasks/unseen?induct=induct-0", "induct-1").json()["state"] == "cancelled"
     for file in (site.folder / "state").glob("induct-0.db*"):
         file.unlink()
     site.start("induct-0")
@@ -203,20 +203,18 @@ def three_lost_disks(site):
 
 def a_station_that_never_returns(site):
     assert site.submit("orphan", at="induct-2").status_code == 201
+    assert_problem(site.insist("GET", "/v1/tasks/orphan"), 404)  # it is another station's task (bug 4011)
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409)
     refused = skerry("retire", "induct-2", "--site", site.folder)
     assert refused.returncode == 1 and "its API answers" in refused.stderr
     site.kill("induct-2")
     for mirror in ("induct-0", "induct-1"):
-        assert site.insist("GET", "/v1/tasks/orphan", mirror).status_code == 404, (
-            "it is another station's task"
-        )
         task = site.insist("GET", "/v1/tasks/orphan?induct=induct-2", mirror).json()
         assert (task["induct"], task["state"]) == ("induct-2", "waiting")
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
     eventually(lambda: site.insist_stamped("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)
     assert skerry("retire", "induct-2", "--site", site.folder).returncode == 0
-    site.await_state("orphan", "undeliverable")
+    site.await_state("orphan?induct=induct-2", "undeliverable")
     assert [task for _, task in outcomes(site, induct="induct-2")] == ["orphan"]
     told = skerry("status", "orphan", "--json", "--site", site.folder)
     assert json.loads(told.stdout)["state"] == "undeliverable"

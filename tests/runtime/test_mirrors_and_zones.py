@@ -43,7 +43,11 @@ def test_a_hub_with_one_belt_is_fully_protected_by_mirrors_which_can_be_replaced
         site.await_state("first", "delivered")
         refused = site.submit("misplaced", at="mirror-0")
         assert refused.status_code == 422 and "no belt" in refused.json()["detail"]
-        for path, status in (("tasks", 422), ("outcomes", 422), ("tasks/first", 200), ("tasks/other", 404)):
+        for path, status in (
+            *((path, 422) for path in ("tasks", "outcomes", "tasks/first")),
+            ("tasks/first?induct=induct-0", 200),
+            ("tasks/other?induct=induct-0", 404),
+        ):
             assert site.insist("GET", f"/v1/{path}", at="mirror-0").status_code == status
         assert "no belt" in command(site, "drain", "mirror-0", status=2)
         assert (
@@ -93,7 +97,9 @@ def test_a_running_site_with_a_single_copy_grows_by_mirrors(tmp_path):
         site.await_ready()
         assert "The growth is done" in apply(site)
         site.kill("induct-0")
-        assert site.insist("GET", "/v1/tasks/early", at="mirror-2").json()["state"] == "waiting"
+        assert (
+            site.insist("GET", "/v1/tasks/early?induct=induct-0", at="mirror-2").json()["state"] == "waiting"
+        )
         assert "early" in command(site, "evacuate", "induct-0")
         assert "cancelled" in command(site, "status", "early")
 

@@ -30,7 +30,9 @@ def test_a_site_that_is_moved_restored_and_rolled_back(tmp_path):
         saved = site.insist_stamped("POST", "/v1/tasks", json={"id": "P-2", "eject": "eject-0"})
         assert saved.status_code == 201
 
-        assert restart_after(site, "rm -r state && mv original state")["phase"] == "serving"
+        # The station's whole folder goes back, so its start note can't tell.
+        originals = "rm -r state induct-0.started && mv original state"
+        assert restart_after(site, originals)["phase"] == "serving"
         shown = site.ask("GET", "/v1/tasks/P-2", headers={STAMP_HEADER: saved.headers[STAMP_HEADER]})
         assert shown.status_code == 503
         assert skerry("moved", "induct-0", "--site", site.folder).returncode == 1

@@ -24,10 +24,8 @@ def check_newest(judge: Judge) -> None:
     for read in judge.http:
         if read["op"] == "read" and read["newest"] and "state" in read["answer"]:
             task, answer = judge.tasks[read["task"]], read["answer"]
-            if not judge.holds(read, task):
-                continue
             family = [one for one in judge.family(task) if one.saved_by < read["t0"]]
-            if len(family) > 1 and (read["name_station"] or answer["induct"] == task.induct):
+            if len(family) > 1:
                 newest = max(one.attempt for one in family)
                 judge.case(
                     "C3",
@@ -160,10 +158,7 @@ def check_denials(judge: Judge) -> None:
         denials = [
             one
             for one in task.made("read")
-            if one["status"] == 404
-            and (one.get("name_station", True) or one["at"] == task.induct)
-            and wanted_until < one["t0"]
-            and one["t"] < late["t0"]
+            if one["status"] == 404 and wanted_until < one["t0"] and one["t"] < late["t0"]
         ]
         if denials:
             text = f"a late copy was saved after the 404 of {denials[-1]['at']} at {denials[-1]['t']:.2f}"

@@ -365,34 +365,6 @@ class Judge:
     def lost_disks(self, kinds: Sequence[str] = ("old", "empty", "corrupt")) -> list[Event]:
         return [one for one in self.of["disk"] if one["kind"] in kinds]
 
-    def holds(self, request: Event, task: Task) -> bool:
-        """A station that is asked with no `induct=` says 404 of a ledger that it doesn't hold."""
-        if request.get("name_station", True) or request["at"] == task.induct:
-            return True
-        if self._lists_ledger(request, task.induct):
-            return True
-        stations = {
-            one["node"]
-            for one in self.of["start"]
-            if one["node"].startswith(("induct", "mirror")) and one["t"] < request["t"]
-        }
-        first = self.of["site"][0]
-        return len(stations) <= 6 and stations <= set(first["nodes"]) and first["hosts"] == len(stations)
-
-    def _lists_ledger(self, request: Event, induct: str) -> bool:
-        """The station said that it holds that ledger, both before the request and after it."""
-        states = [
-            one
-            for one in self.http
-            if one["op"] == "station" and one["at"] == request["at"] and one["status"] == 200
-        ]
-        before = [one for one in states if one["t"] < request["t0"]][-1:]
-        after = [one for one in states if one["t0"] > request["t"]][:1]
-        return all(
-            any(ledger["induct"] == induct for one in side for ledger in one["answer"]["ledgers"])
-            for side in (before, after)
-        )
-
     def was_removed(self, node: str) -> bool:
         return any(node in (one.get("revoked"), one.get("removed")) for one in self.of["command"])
 

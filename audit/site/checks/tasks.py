@@ -41,9 +41,9 @@ def check_saved(judge: Judge, task: Task) -> None:
         (one.event["t0"] for one in task.sightings if one.fresh and not one.outcome), default=task.saved_by
     )
     kept_until = last_open + judge.rules["retention_s"] if task.ends else inf
-    missing = [
-        one for one in task.requests if denies(one) and task.saved_by < one["t0"] and judge.holds(one, task)
-    ] + [one for one in task.tombstones if one["t"] < kept_until]
+    missing = [one for one in task.requests if denies(one) and task.saved_by < one["t0"]] + [
+        one for one in task.tombstones if one["t"] < kept_until
+    ]
     if judge.loses_tasks:
         judge.none_of("O6", task, [one for one in missing if one["t"] < judge.accepted_at], "saved, but")
         return
@@ -55,9 +55,7 @@ def check_saved(judge: Judge, task: Task) -> None:
     if judge.rules["retention_s"] < 3600 and task.ends:
         late = [one for one in task.made("read") if task.ended_by + 15 < one["t0"] and one["t"] < kept_until]
         if late:
-            denied = [
-                one for one in late if (denies(one) and judge.holds(one, task)) or one in task.tombstones
-            ]
+            denied = [one for one in late if denies(one) or one in task.tombstones]
             judge.none_of("R2", task, denied, "forgotten early")
 
 

@@ -107,7 +107,7 @@ def mirror_reads(stage: Stage) -> None:
             end = site.now() + 8
             while site.now() < end:
                 for parcel in parcels:
-                    warehouse.read(parcel, "induct-2", name_station=False)
+                    warehouse.read(parcel, "induct-2")
                 time.sleep(0.03)
         stage.settle()
 

@@ -55,7 +55,9 @@ def keepers_away(stage: Stage) -> None:
         detail = send(site, "induct-0", "POST", "/v1/tasks", late.terms, **request)[1].get("detail", "")
         need(len(keepers := re.findall(r"eject-\d", detail)) == 3, f"no keepers are named: {detail}")
         site.command("status", promise="G8", expect=[1], undone=", ".join(keepers))
-        send(site, "induct-1", "GET", parcel.path, op="probe", promise="G8", expect=[200])
+        send(
+            site, "induct-1", "GET", f"{parcel.path}?induct=induct-0", op="probe", promise="G8", expect=[200]
+        )
         _restart(site, keepers[:1])
         _expect(site, parcel, "G8", 503)
         _restart(site, keepers[1:2])
