@@ -12,8 +12,11 @@ from skerry.admin.examples import or_example
 from skerry.admin.inventory import read_inventory
 from skerry.admin.locations import Location, check_zone, nodes_by_host
 from skerry.admin.new_site import write_nodes, write_site
+from skerry.admin.plain_http import PLAIN_HTTP
+from skerry.admin.plan_draft import read_draft
 from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
+from skerry.admin.site_edits import with_real_hardware
 from skerry.admin.site_floor import new_floor_file
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.lif_options import lif_options
@@ -64,7 +67,10 @@ def _location(option: str) -> Location:
 )
 @click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
 @click.option(
-    "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
+    "--accept",
+    multiple=True,
+    type=click.Choice([SINGLE_COPY, PLAIN_HTTP]),
+    help="Accept one risk, as a refusal named it.",
 )
 @click.option(
     "--belt",
@@ -148,7 +154,8 @@ def init(
 
 
 def _say_what_comes_next(out: Path, names: list[str]) -> None:
-    plan, site = SiteFolder(out).plan().plan, shlex.quote(str(out))
+    folder, site = SiteFolder(out), shlex.quote(str(out))
+    plan = folder.plan().plan
     click.echo(f"Wrote {len(names)} nodes to {out}:")
     for prefix in IDS:
         if same := sorted((name for name in names if name.startswith(prefix)), key=id_of):
@@ -156,8 +163,12 @@ def _say_what_comes_next(out: Path, names: list[str]) -> None:
     for line in protection_in_words(plan):
         click.echo(line)
     click.echo(_WHAT_IS_REAL[plan.settings.equipment.declared])
-    if plan.settings.has_scanners:
-        click.echo("Traffic control is on. First put the vehicles' data sheet in [equipment] of site.toml.")
+    try:
+        with_real_hardware(folder, read_draft(folder.draft_file))
+    except BadInput as lacking:
+        click.echo(
+            f"No vehicle will start yet. {lacking}.\nState that, and run: skerry plan apply --site {site}"
+        )
     click.echo(f"Start those on this computer: skerry up {site}")
     if len(nodes_by_host(plan)) > 1:
         click.echo(f"Pack each computer's files: skerry bundle --all --site {site} --out bundles")
