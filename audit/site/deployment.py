@@ -546,6 +546,8 @@ class Site:
     def _roll_back(self, node: str, backup: Backup) -> None:
         for mark in self._marks(node):
             mark.unlink()
+        if not self.restores_are_copies:  # a snapshot of the whole computer takes its start note back too
+            (self.home(node) / f"{node}.started").unlink(missing_ok=True)
         for path, contents in backup.items():
             is_kept = MARK in path.name and not self.restores_are_copies
             path.hardlink_to(self.work / path.name) if is_kept else path.write_bytes(contents)

@@ -190,7 +190,7 @@ def test_a_request_that_found_no_quorum_does_not_act_once_there_is_one():
 def test_a_task_whose_row_may_have_lost_its_carrier_is_in_doubt():
     site = with_parcels("p")
     ledger = site.nodes[HOME]._own.ledger
-    site.call(HOME, lambda *_: ledger.write_header(LedgerHeader(doubt_epoch=ledger.header.epoch)))
+    site.call(HOME, lambda *_: ledger.write_header(LedgerHeader(lasting_doubt_epoch=ledger.header.epoch)))
     site.run(1)
     site.crash(HOME)
     assert evacuate(site) == ([], ["p"])

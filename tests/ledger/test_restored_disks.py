@@ -6,6 +6,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import await_pruning, end
+from tests.ledger.test_changed_sites import retire
 from tests.ledger.test_checkpoints import phase, saved_since_the_backup
 from tests.ledger.test_slow_replica import SlowDiskSite
 from tests.ledger.write_offs import read
@@ -95,6 +96,35 @@ def test_an_operator_dismisses_the_alarm_of_a_move_and_no_task_ends(stations):
     site.run(120, until=lambda: site.delivered)
     site.run(2)
     assert site.outcome("p") == "delivered"
+
+
+@pytest.mark.parametrize(
+    ("words", "outcome"), [(["moved"], "induct_retired"), (["lost", "moved"], "unconfirmed")]
+)
+def test_a_move_leaves_no_task_in_doubt_and_takes_away_no_doubt_of_a_restore(words, outcome):
+    """Bug 4245."""
+    site = FakeSite(6, robots=0)
+    site.run(5)
+    assert site.submit("p") is StatusCode.SAVED
+    for word in words:
+        move(site)
+        assert site.ask(HOME, {"moved": "dismiss_restore", "lost": "accept_loss"}[word]).code is StatusCode.OK
+    assert site.outcome("p") == "waiting"
+    site.crash(HOME)
+    assert retire(site, HOME, HOME + 1).code is StatusCode.OK
+    site.run(60)
+    assert site.outcome("p", HOME + 1) == outcome
+
+
+def test_an_acceptance_from_before_the_loss_came_to_light_is_to_be_repeated():
+    """Bug 4243."""
+    site = saved_since_the_backup(FakeSite(3, robots=0))
+    for node in site.hardware:
+        site.crash(node, "copy", for_s=0 if node == HOME else 0.5)
+    site.run(0.1)
+    assert (site.ask(HOME, "accept_loss").code, phase(site)) == (StatusCode.UNAVAILABLE, "lost")
+    accept(site)
+    assert phase(site) == "serving"
 
 
 @pytest.mark.parametrize("stations", [1, 6])

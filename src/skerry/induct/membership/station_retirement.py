@@ -11,6 +11,7 @@ instead, this one decides only if some station on the wire, of either kind, has 
 
 A grant that only this station knew of could take effect long after another had refused a later request. So it
 offers the grant to all that have answered, while the request lasts, and learns of it only from their replies.
+The offer lapses with the request, by each receiver's own clock, so no stall can make it act later.
 Nor does it refuse before every station has said that it holds no such grant. While one is silent, it gives
 its reason with a 503.
 """
@@ -23,6 +24,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.induct.roles.pause_fence import RETIRE_S
+from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import REPLICAS
@@ -38,7 +40,6 @@ from skerry.net.wire.messages import (
     AskGenerations,
     KnownGenerations,
     Ping,
-    ServiceStates,
     Wire,
 )
 from skerry.net.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation, ReplicaStatus
@@ -170,9 +171,11 @@ class Retirement:
         context: NodeContext,
         wire: Wire,
         registry: ServiceRegistry,
+        drains: RobotDrains,
         census: LedgerCensus,
         induct: NodeId,
         now: float,
+        until: float,
         *,
         accept_loss: bool,
         preview: bool,
@@ -180,8 +183,10 @@ class Retirement:
         self._context = context
         self._wire = wire
         self._registry = registry
+        self._drains = drains
         self._census = census
         self._induct = induct
+        self._until = until
         self._service = ServiceMode.WRITTEN_OFF if accept_loss else ServiceMode.RETIRED
         self._is_preview = preview
         self._grant: ServiceState | None = None
@@ -209,6 +214,8 @@ class Retirement:
         if now >= self._ping_at:
             self._pings, self._ping_at = self._pings + 1, now + PING_S
             self._census.ask(self._asked_at, now)
+            if not self._is_preview:
+                self._drains.read_clocks(self._others(), self._asked_at)
             if not repeat:
                 self._wire.send(induct, Ping())
             for eject in islice(self._ejects, _EJECTS_A_PING if self._needs_witness else 0):
@@ -218,16 +225,19 @@ class Retirement:
     def _loss_is_accepted(self) -> bool:
         return self._service is ServiceMode.WRITTEN_OFF or self._induct in self._registry.written_off
 
+    def _others(self) -> set[NodeId]:
+        return set(self._census.in_service()) - {self._context.me, self._induct}
+
     def _offer(self, grant: ServiceState, now: float) -> None:
         """Only a station that has nobody to tell saves the grant by itself."""
-        others = [node for node in self._census.in_service() if node not in (self._context.me, self._induct)]
-        heard = [node for node in others if self._census.heard_at.get(node, -inf) >= self._asked_at]
+        others = self._others()
+        heard = {node for node in others if self._census.heard_at.get(node, -inf) >= self._asked_at}
         if not (heard if self._loss_is_accepted() else others):
             self._registry.learn(grant)
         elif now >= self._ping_at:
             self._ping_at = now + PING_S
-            for station in heard:
-                self._wire.send(station, ServiceStates(False, (grant,)))
+            self._drains.read_clocks(heard, self._asked_at)
+            self._drains.send_offer(grant, heard, self._asked_at, self._until)
 
     def _is_saved(self) -> bool:
         """It is on this disk and on a neighbour's. An operator who accepts a loss may have left no other."""

@@ -25,6 +25,9 @@ from skerry.model.tasks import StatusCode, TaskResponse
 _CHUTE_ANSWERS_S = 1.0
 _PLACES_NAMED = 20
 _PENDING = TaskResponse(StatusCode.PENDING, detail="it is saved, and the eject station has yet to store it")
+_LOSS_IS_NEW = TaskResponse(
+    StatusCode.UNAVAILABLE, detail="a loss has come to light since this request: repeat it to accept that one"
+)
 _NOT_ONLY_MOVED = TaskResponse(
     StatusCode.CONFLICT, detail="more than a move shows that tasks may be missing: accept the loss instead"
 )
@@ -52,9 +55,11 @@ class OperatorRequests(Answering):
                 self._context,
                 self._wire,
                 self._registry,
+                self._drains,
                 self._census,
                 induct,
                 now,
+                now + ACTS_WITHIN_S,
                 accept_loss=accept_loss,
                 preview=preview,
             )
@@ -98,9 +103,11 @@ class OperatorRequests(Answering):
                     header = ledger.header
                     epoch = max(header.gap_epoch, header.restored_epoch if header.is_restored else 0)
                     marks = LedgerHeader(gap_epoch=epoch, accepted_epoch=epoch, accepted_at_ms=wall_ms)
-                    ledger.write_header(marks)
+                    ledger.write_header(replace(marks, lasting_doubt_epoch=header.doubt_epoch))
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
-            return None if waiting else TaskResponse(StatusCode.OK)
+            if waiting:
+                return None
+            return _LOSS_IS_NEW if self._ledgers_with_gaps() else TaskResponse(StatusCode.OK)
 
         self._ask_intake(now, reply, self._polled(poll), ReadEvidence(self._own))
 

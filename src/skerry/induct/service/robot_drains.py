@@ -28,7 +28,7 @@ robots ignore for a lost resume is written again above that (`pause_versions.py`
 only an operator may set the fleet going.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 from itertools import count
 from math import inf
 
@@ -46,6 +46,7 @@ from skerry.net.wire.messages import ShareServiceState, Wire
 
 ASK_AGAIN_S = 0.2
 _QUORUM_ANSWERS_S = 0.3
+_NO_REQUEST = 0  # as a nonce: the reply counts towards no quorum
 
 _States = tuple[ServiceState, ...]
 
@@ -79,6 +80,7 @@ class RobotDrains:
         self._numbers = count()
         self._replies: dict[int, dict[NodeId, _States]] = {}  # by nonce, while its request waits
         self._clock_ahead_s: dict[NodeId, float] = {}  # by at least so much, as of each voter's last reply
+        self._clock_read_at: dict[NodeId, float] = {}
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
         self._pause_versions = PauseVersions(write_s)
@@ -129,10 +131,23 @@ class RobotDrains:
         while self._registry.about(state.node) == before:
             if self._wire.now >= offer_at:
                 offer_at = self._wire.now + max(ASK_AGAIN_S, self._wire.round_trips.repeat_s())
-                for voter in sorted(self.voters & self._clock_ahead_s.keys()):
-                    lapses_at = until + self._clock_ahead_s[voter]
-                    self._wire.send(voter, ShareServiceState(False, 0, state, at=lapses_at))
+                self.send_offer(state, self.voters, -inf, until)
             yield
+
+    def read_clocks(self, stations: Iterable[NodeId], since: float) -> None:
+        """Asks those whose clocks have not been read since then, with a state that is news to nobody."""
+        for station in sorted(stations):
+            if self._clock_read_at.get(station, -inf) < since:
+                self._wire.send(
+                    station, ShareServiceState(False, _NO_REQUEST, self._registry.about(self._me))
+                )
+
+    def send_offer(self, state: ServiceState, stations: Set[NodeId], since: float, until: float) -> None:
+        """To those whose clocks have been read since then. None takes it after `until`."""
+        for station in sorted(stations & self._clock_read_at.keys()):
+            if self._clock_read_at[station] >= since:
+                lapses_at = until + self._clock_ahead_s[station]
+                self._wire.send(station, ShareServiceState(False, _NO_REQUEST, state, at=lapses_at))
 
     def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
         def overrule() -> Steps:
@@ -166,10 +181,11 @@ class RobotDrains:
             registry.learn(state)
         if message.is_reply:
             self._clock_ahead_s[sender] = message.at - self._wire.now
+            self._clock_read_at[sender] = self._wire.now
             self._replies.get(message.nonce, {})[sender] = message.states
         elif sender in nodes and not registry.is_in_step(sender):
             return
-        elif registry.write() and self._ledgers.own.generation:
+        elif registry.write() and (self._ledgers.own.generation or message.nonce == _NO_REQUEST):
             states = tuple(map(registry.about, nodes))
             self._wire.send(
                 sender, ShareServiceState(True, message.nonce, states[0], states[1:], self._wire.now)
