@@ -202,7 +202,8 @@ def three_lost_disks(site):
 
 
 def a_station_that_never_returns(site):
-    assert site.submit("orphan", at="induct-2").status_code == 201
+    orphan = {"id": "orphan", "eject": "eject-0"}  # after the loss, a submission needs a stamp for a while
+    assert site.insist_stamped("POST", "/v1/tasks", "induct-2", json=orphan).status_code == 201
     assert_problem(site.insist("GET", "/v1/tasks/orphan"), 404)  # it is another station's task (bug 4011)
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409)
     refused = skerry("retire", "induct-2", "--site", site.folder)
