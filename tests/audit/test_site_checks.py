@@ -303,28 +303,14 @@ def test_any_bare_write_may_get_428_for_ten_minutes_after_its_station_has_said_l
     assert ("C18" in broken(delivery() + events)) == found
 
 
-@pytest.mark.parametrize(
-    ("name_station", "holds_before", "holds_after", "found"),
-    [
-        (True, False, False, True),
-        (False, True, True, True),
-        (False, True, False, False),
-        (False, False, False, False),
-    ],
-)
-def test_only_a_station_with_no_replica_may_deny_a_retained_task(
-    name_station, holds_before, holds_after, found
-):
+def test_no_station_may_deny_a_retained_task():
     events = [
         *delivery(),
         line(0.5, "start", node="induct-6"),
-        request(100, "read", 404, {}, at="induct-6", name_station=name_station, **PROBLEM),
+        request(100, "read", 404, {}, at="induct-6", **PROBLEM),
     ]
-    for t, holds in ((99, holds_before), (101, holds_after)):
-        answer = {"phase": "serving", "ledgers": [{"induct": "induct-0"}] * holds}
-        events.append(request(t, "station", 200, answer, task=None, at="induct-6"))
     events[1]["rules"]["retention_s"] = 200
-    assert ("R2" in broken(events)) == found
+    assert "R2" in broken(events)
 
 
 GRANT = line(4, "grant", robot="robot-0", uid=UID, token="a")
