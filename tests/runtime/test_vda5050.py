@@ -1,7 +1,6 @@
 """The pilot, told what a vehicle says, on explicit time."""
 
 import json
-from datetime import UTC, datetime
 from unittest.mock import ANY, Mock
 
 import pytest
@@ -46,10 +45,13 @@ class Talk:
         self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body), self.memory)
 
     def say(self, now, state):
-        """A vehicle that has forgotten its order has restarted, and counts its states anew."""
+        """A vehicle that has forgotten its order has restarted, and counts its states anew.
+
+        Each state echoes a request that has just been sent, so it is known to be new."""
         had_an_order, self.order_id = self.order_id, state.get("orderId")
         self.header_id = 0 if had_an_order and not self.order_id else self.header_id + 1
-        header = {"headerId": self.header_id, "timestamp": datetime.fromtimestamp(now, UTC).isoformat()}
+        self.pilot._polling.on_sent(request := f"request at {now}", now)
+        header = {"headerId": self.header_id, "instantActionStates": [action(request, "FINISHED")]}
         self.pilot.on_message("state", json.dumps(header | IDLE | state).encode(), now)
 
     def turn(self, now, aim, **state):
@@ -91,12 +93,14 @@ def test_it_is_not_standing_while_an_order_may_be_on_its_way():
     assert not talk.pose.done
 
 
-def test_a_failed_pick_that_has_left_no_load_is_tried_again_and_a_finished_one_is_not():
+def test_a_failed_pick_is_tried_again_only_once_it_is_wanted_anew_and_a_finished_one_never():
+    """Bug 1129."""
     talk = Talk()
     first = talk.turn(0, PICK, loads=[])["orderId"]
     failed = {"orderId": first, "actionStates": [{"actionId": first, "actionStatus": "FAILED"}], "loads": []}
-    assert talk.turn(2, PICK, **failed) is None
-    second = talk.turn(5, PICK, **failed)
+    assert [talk.turn(now, PICK, **failed) for now in range(2, 100)] == [None] * 98
+    assert (talk.turn(100, None, **failed), talk.pose.fumbled_lift) == (None, PICK.id)
+    second = talk.turn(101, PICK, **failed)
     assert second["orderId"] != first and second["nodes"][-1]["actions"][0]["actionType"] == "pick"
     finished = [{"actionId": second["orderId"], "actionStatus": "FINISHED"}]
     restarted = Talk()
@@ -186,20 +190,21 @@ def picking():
     """A vehicle that says nothing of `loads` until it has one, in its first pick."""
     carrier = Carrier(Deck(), load_sensor=True)
     carrier.hear()
-    carrier.vehicle.end.begin(deck_with(PARCEL, PICK, PICK.cell))
+    carrier.vehicle.end.begin(deck_with(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
     order_id = carrier.hear()[-1]
     carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
     return carrier, order_id
 
 
-def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
-    """Bug 359, as are the next two."""
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_one_that_restarts_empty_in_a_pick_counts_as_empty_only_if_its_belt_sees_the_parcel(is_seen):
+    """Bugs 359 and 1129."""
     carrier, _ = picking()
     carrier.pilot.on_lost()
-    orders = carrier.hear()
-    assert orders and orders[-1].startswith("pick-") and orders[-1].endswith(".7")
-    carrier.hear(orderId=orders[-1], loads=[{}])
-    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (PARCEL, None)
+    assert not carrier.hear() + carrier.hear()
+    assert carrier.vehicle.end.answer(0, Go(b"nonce", b"P", PARCEL, "P", is_waiting=is_seen)) is None
+    assert not any(carrier.hear() for _ in range(4))
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (None if is_seen else UNKNOWN_PARCEL, None)
 
 
 def dropping():
@@ -241,7 +246,7 @@ def test_one_that_is_found_empty_away_from_the_chute_has_not_dropped_its_parcel(
     carrier.hear(loads=[], **state, **ELSEWHERE)
     carrier.hear(loads=[], orderId=order_id, actionStates=[action(order_id, "FAILED")])
     assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
-    assert carrier.decks[-1] is None
+    assert carrier.decks[-1] in (None, UNKNOWN_PARCEL) and read_deck(carrier.memory).dropped is None
 
 
 def test_nor_has_one_that_is_found_loaded_away_from_the_belt_picked_its_parcel():
@@ -281,7 +286,8 @@ def test_a_finished_lift_that_the_sensor_contradicts_halts_the_vehicle_and_is_no
     for now, aim in enumerate([lift, None, FAR] * 100, 6):
         assert (talk.turn(now, aim, **finished), talk.pose.done, talk.pose.halted) == (None, False, True)
     talk.turn(400, lift, **finished | {"loads": [] if loads else [{}]})
-    assert (talk.pose.done, talk.pose.halted) == (True, False)
+    # A parcel that leaves so long after its drop has been taken off by a person.
+    assert (talk.pose.done, talk.pose.restarted, talk.pose.halted) == (lift is PICK, lift is DROP, False)
 
 
 def after_a_pick_that_loads_does_not_show(**settings):
@@ -306,8 +312,8 @@ def test_a_vehicle_whose_loads_are_ignored_is_taken_at_its_word():
     assert carrier.vehicle.end.answer(0, Go(b"nonce", b"P", PARCEL, "P")) == Ended(b"nonce", True)
 
 
-@pytest.mark.parametrize(("loads", "aboard"), [([], None), ([{}], UNKNOWN_PARCEL), (None, UNKNOWN_PARCEL)])
-def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_again(loads, aboard):
+@pytest.mark.parametrize("loads", [[], [{}], None])
+def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_again(loads):
     """Bug 592. Another station may have been put on that cell."""
     carrier = Carrier(Deck())
     carrier.hear(loads=[])
@@ -320,7 +326,7 @@ def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_
     carrier.hear(orderId=order_id, actionStates=[action(order_id, "WAITING")], loads=[])
     assert "cancelOrder" in [one["actionType"] for body in carrier.sent for one in body["actions"]]
     assert not carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")], loads=loads)
-    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (aboard, None)
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (UNKNOWN_PARCEL, None)
 
 
 def restarted_in_a_cancelled_pick():
@@ -360,6 +366,8 @@ def test_a_restarted_robot_waits_a_moment_for_an_order_that_its_vehicle_has_yet_
 def test_one_that_is_made_later_still_is_not_made_again_nor_taken_for_the_next():
     """Bug 494."""
     carrier, first, cancelled = restarted_in_a_cancelled_pick()
+    carrier.hear(**cancelled)
+    carrier.vehicle.end.answer(0, Go(b"nonce", b"P", PARCEL, "P", is_waiting=True))
     carrier.hear(**cancelled)
     assert (carrier.decks[-1], carrier.vehicle.end._confirms(b"P")) == (None, True)
     holds = ((b"P", False), (b"Q", True))
@@ -413,13 +421,19 @@ def test_such_a_drop_stays_in_doubt_though_the_parcel_had_left_when_the_robot_wa
     assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
 
 
-def test_one_that_gives_its_first_pick_up_is_empty():
+def test_one_whose_first_pick_fails_is_empty_once_it_has_been_to_a_reject_lane():
     carrier, order_id = picking()
     for _ in range(20):
         orders = carrier.hear(
             orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FAILED"}]
         )
-        order_id = orders[-1] if orders else order_id
+        assert not orders
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (UNKNOWN_PARCEL, None)
+    reject = replace(DROP, id="9", station="reject", is_forced=True)
+    carrier.vehicle.end.begin(deck_with(None, reject, DROP.cell))
+    order_id = carrier.hear(orderId=order_id)[-1]
+    for _ in range(2):
+        carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
     assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (None, None)
 
 
@@ -495,8 +509,8 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk = Talk()
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
-    lag_s = 3 if "agvPosition" in state else 5  # one that is off the floor gives no reading that could age
-    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY, load_lag_s=lag_s)
+    lifts = {"last_lift": ANY, "finished_picks": ANY, "begun_lift": ""}
+    assert talk.pose == Pose(0, done=False, halted=True, load_lag_s=3, **lifts)
 
 
 def test_so_is_one_on_another_map():
@@ -547,7 +561,15 @@ def test_on_a_charger_it_charges_until_it_is_full():
     assert talk.turn(40, None, **battery(9, charging=True)) is None
     assert talk.turn(900, None, **battery(99.5)) is None
     assert talk.pose == Pose(
-        0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=(), load_lag_s=5
+        0,
+        True,
+        False,
+        0.995,
+        Docking.ON_CHARGER,
+        last_lift=ANY,
+        finished_picks=(),
+        load_lag_s=3,
+        begun_lift="",
     )
 
 

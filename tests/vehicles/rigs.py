@@ -5,7 +5,10 @@ from collections import deque
 
 from skerry.model.task_id import barcode_of
 from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.runtime.drivers.vda5050.pilot import Pilot
+from skerry.transfer.hardware import Monitor
+from tests.induct.fakes import HOME
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Memory
 
@@ -101,15 +104,35 @@ class _Vehicle(transfer_site.Vehicle):
         super().tick()
 
 
+class _WatchingBelt(BareStand, Monitor):
+    def __init__(self, site):
+        self._places, self._opened = site.places, set()
+
+    def is_clear(self):
+        return not self._opened
+
+    def open(self, task, robot, token):
+        self._opened.add(task)
+
+    def close(self, task):
+        self._opened.discard(task)
+
+    def is_waiting(self, task):
+        return self._places[barcode_of(task)] == "stand"
+
+
 class AgvSite(transfer_site.Site):
     """`read` and `follow` assert that each answer is true of where the parcel really is."""
 
-    def __init__(self, monkeypatch, kind, delay_s=0.0, **more):
-        self.kind, self.delay_s = kind, delay_s
+    def __init__(self, monkeypatch, kind, delay_s=0.0, belt_sees=False, **more):
+        self.kind, self.delay_s, self.belt_sees = kind, delay_s, belt_sees
         monkeypatch.setattr(transfer_site, "Vehicle", _Vehicle)
         super().__init__(monkeypatch, robots=1, overdue_s=120.0, grace_s=60.0, give_up_s=270.0, **more)
         self.wired = self.vehicles[0].wired
         self.agv = self.wired.agv
+
+    def stand(self, station):
+        return _WatchingBelt(self) if self.belt_sees and station == HOME else super().stand(station)
 
     def start(self, node):
         if node in self.vehicles and node not in self.nodes:

@@ -183,6 +183,7 @@ def test_a_failed_pick_is_not_ordered_again_short_of_its_berth():
     wired = Wired(having(habits.FailsEveryOtherLift), AISLE)
     wired.run(PICK, 10, lambda pose: wired.agv.has_failed)
     wired.agv.at, wired.agv.is_in_the_way = 0.45 + 0j, lambda at: at.real < 0.3
+    wired.run(None, 5)  # its station then orders it anew
     wired.run(PICK, 30)
     assert sum("pick" in one["orderId"] for one in wired.agv.orders) == 1
     wired.agv.is_in_the_way = lambda at: False

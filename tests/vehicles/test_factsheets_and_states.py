@@ -19,7 +19,7 @@ CHARGER = floor_of("C.ES")
 
 
 def with_factsheet(floor=AISLE, version=2, **parts):
-    return Wired(having(factsheet=parts, version=version), floor)
+    return Wired(having(factsheet=parts, version=version), floor, takes_unlisted_parameters=True)
 
 
 def actions(*names, scopes=("NODE", "INSTANT"), **more):

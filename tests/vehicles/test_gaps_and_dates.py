@@ -134,8 +134,8 @@ def test_a_state_that_is_a_minute_late_is_no_reading_before_a_drop(monkeypatch, 
     ("habit", "outcome"),
     [(habits.IgnoresRequests, "delivered"), (habits.ListsNoInstantActions, "unconfirmed")],
 )
-def test_a_failed_pick_of_a_vehicle_with_no_clock_needs_an_echo(monkeypatch, habit, outcome):
-    kind = having(Fumbles, HasNoClock, habit, kind="pick", says_so=True, settings=WITH_SENSOR)
+def test_a_failed_drop_of_a_vehicle_with_no_clock_needs_an_echo(monkeypatch, habit, outcome):
+    kind = having(Fumbles, HasNoClock, habit, kind="drop", says_so=True, settings=WITH_SENSOR)
     assert site_with(monkeypatch, kind, "P").follow("P", for_s=500) == [outcome]
 
 

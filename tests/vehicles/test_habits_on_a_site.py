@@ -34,6 +34,8 @@ FAULTS = (
 
 
 def site_with(monkeypatch, kind, parcels="PQ", **more):
+    """Only a belt that sees its parcel can have a failed pick repeated."""
+    more.setdefault("belt_sees", issubclass(kind, habits.FailsEveryOtherLift))
     site = AgvSite(monkeypatch, kind, **more)
     for parcel in parcels:
         site.submit(parcel)
@@ -63,10 +65,12 @@ def test_a_vehicle_with_a_habit_delivers_through_a_kill_of_its_robot(monkeypatch
 def test_so_does_a_forgetful_one_whose_robot_is_killed_in_a_lift(
     monkeypatch, habit, finishes, lifts_before, version
 ):
-    site = site_with(monkeypatch, having(*finishes, habit, version=version))
+    site = site_with(monkeypatch, having(*finishes, habit, version=version), belt_sees=True)
     site.run(200, lambda: site.agv.lift and len(since_the_first_pick(site)) == lifts_before)
     site.kill_the_robot()
-    assert site.follow("P", "Q") == ["delivered"] * 2
+    # A drop that has ended unheard, and has been forgotten, may have failed.
+    is_untold = finishes and habit is habits.ForgetsEndedOrders and lifts_before == 1
+    assert site.follow("P", "Q", for_s=400) == ["unconfirmed" if is_untold else "delivered", "delivered"]
 
 
 @pytest.mark.parametrize(
@@ -200,12 +204,12 @@ class CannotDropNothing(Agv):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize("vouched", [False, True])
+@pytest.mark.parametrize(("vouched", "how"), [(False, "FAILED"), (True, "waits"), (True, "refuses")])
 def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(
-    monkeypatch, restarts, vouched
+    monkeypatch, restarts, vouched, how
 ):
     """Bug 1121. It looks like one whose sensor and lift have both failed."""
-    kind = having(CannotDropNothing, how="FAILED", version=3, settings={"load_sensor": vouched})
+    kind = having(CannotDropNothing, how=how, version=3, settings={"load_sensor": vouched})
     site = site_with(monkeypatch, kind, "P")
     if not vouched:
         site.run(100)
@@ -222,6 +226,21 @@ def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(
     assert site.follow("Q", for_s=100)[0] in ("waiting", "claimed")
     give_it_a_box(site)
     assert site.follow("Q") == ["delivered"]
+
+
+@pytest.mark.parametrize("how", ["FAILED", "RETRIABLE"])
+@pytest.mark.parametrize("omits", [(), (habits.OmitsEmptyLoads,)])
+def test_but_one_whose_sensor_is_vouched_for_works_again_once_it_has_tried(monkeypatch, omits, how):
+    """Bug 4056. A person takes its parcel off in a power cut."""
+    site = site_with(
+        monkeypatch, having(*omits, CannotDropNothing, how=how, settings={"load_sensor": True}), "P"
+    )
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.agv.aboard, site.places["P"] = 0, "hands"
+    forget_everything(site, keeps_the_file=True)
+    site.submit("Q")
+    assert site.follow("Q", for_s=60) == ["delivered"]
+    assert [one["orderId"][:4] for one in site.agv.orders].count("drop") == 2
 
 
 def give_it_a_box(site):

@@ -39,7 +39,8 @@ class Fumbles(Agv):
 @pytest.mark.parametrize(("says_so", "outcome"), [(True, "delivered"), (False, "unconfirmed")])
 def test_a_lagging_sensor_makes_no_failed_lift_count(monkeypatch, kind, says_so, outcome):
     """Bug 1740."""
-    site = site_with(monkeypatch, having(Fumbles, kind=kind, says_so=says_so, settings=WITH_SENSOR), "P")
+    vehicle = having(Fumbles, kind=kind, says_so=says_so, settings=WITH_SENSOR)
+    site = site_with(monkeypatch, vehicle, "P", belt_sees=says_so)
     assert site.follow("P", for_s=500) == [outcome]
     assert site.agv.fumbled_at and (site.places["P"] == "eject-0") == says_so
 

@@ -10,11 +10,11 @@ from tests.vehicles.habits import NoSensor, having
 from tests.vehicles.test_habits_on_a_site import site_with
 
 
-def after_a_fumble(monkeypatch, parcels, belt="fifo", falls=True, has_sensor=True):
+def after_a_fumble(monkeypatch, parcels, belt="fifo", falls=True, has_sensor=True, **more):
     """The first pick has just failed. Each later one gets the stand's head."""
     kind = having(settings={"load_sensor": True}) if has_sensor else having(NoSensor)
     settings = {"trust_lifts": not has_sensor}
-    site = site_with(monkeypatch, kind, parcels, settings=settings, equipment=Equipment(belt=belt))
+    site = site_with(monkeypatch, kind, parcels, settings=settings, equipment=Equipment(belt=belt), **more)
     agv, end_lift, picks = site.agv, site.agv.end_lift, []
 
     def fumble_once(action):
@@ -93,6 +93,11 @@ def test_a_pick_that_a_restart_has_cut_short_is_not_repeated(monkeypatch, vehicl
     assert (site.follow("P", "Q", for_s=80), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
 
 
-def test_a_stand_that_gives_any_parcel_leaves_no_doubt(monkeypatch):
-    site = after_a_fumble(monkeypatch, "P", belt="any", falls=False)
-    assert site.follow("P") == ["delivered"]
+@pytest.mark.parametrize(("belt_sees", "outcome"), [(True, "delivered"), (False, "unconfirmed")])
+def test_at_any_other_belt_it_is_repeated_only_if_that_sees_the_parcel(monkeypatch, belt_sees, outcome):
+    """Bug 1129."""
+    site = after_a_fumble(monkeypatch, "P", belt="any", falls=False, belt_sees=belt_sees)
+    assert site.follow("P", for_s=300) == [outcome]
+    assert site.agv.lifts == (
+        [("pick", "induct-0"), ("drop", "eject-0")] if belt_sees else [("drop", "reject")]
+    )

@@ -49,6 +49,9 @@ def test_a_vehicle_that_restarts_and_says_empty_has_delivered_nothing(
     if also == "restart":
         site.at(site.now + 1.4, lambda: restart(blind_s + 1))
     outcome = site.follow("P", for_s=400)
+    if moment == "due" and also in ("nothing", "restart"):  # it drops, and its deck shows nothing from before
+        assert (outcome, site.places["P"]) == (["unconfirmed"], "eject-0")
+        return
     assert outcome == ["delivered"] or (outcome == ["unconfirmed"] and (blind_s > 3 or also == "kill"))
     site.run(100, lambda: not site.agv.aboard)
     assert site.places["P"] == ("eject-0" if outcome == ["delivered"] else "reject")

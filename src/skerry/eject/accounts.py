@@ -85,11 +85,12 @@ class Accounts:
     def account(self, label: Label, now: float) -> wired.Account:
         """A robot's word is to be checked, so this is only what the station knows by itself."""
         entry = self._receipts[label]
-        is_in_doubt = self._unloading.is_unloading(label, now) or (
+        is_unloading = self._unloading.is_unloading(label, now) or self._unloading.may_yet_be_seen(label)
+        is_in_doubt = is_unloading or (
             label in self._unloading.doubts and not self._unloading.is_unseen(label)
         )
         if is_in_doubt or (entry.taken_from is not None and not entry.reported_by_robot):
-            return wired.Account(label, (), self._unloading.is_unloading(label, now))
+            return wired.Account(label, (), is_unloading)
         return wired.Account(label, (*entry.unused, (self._wire.incarnation, _EVERY_REQUEST)), False)
 
     def receipt(self, label: Label, robot: NodeId, now: float) -> wired.Receipt:

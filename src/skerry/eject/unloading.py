@@ -45,6 +45,7 @@ _KEPT_WAITING_S = 900.0  # no ledger tells of a doubt whose task had already end
 _AWAY_MAX_S = 1800.0
 _DIRECTIONS_S = 3.0  # with none by then, a blocked chute tells the robot to wait, which frees the berth
 _RELEASE_S = 0.7  # releases are repeated for so long before a stop, since one may be lost or challenged
+_UNREAD_S = 10.0  # a sensor that has not judged a drop by then can't be read
 _BACK_WITHIN_S = 60.0  # a robot that was told to wait counts as waiting for so long
 
 
@@ -379,6 +380,20 @@ class Unloading:
     def is_unseen(self, label: Label) -> bool:
         """Whether the chute's sensor has been watching for this parcel in vain. It overrules the robot."""
         return label in self.doubts and self._chute.lacks(label.task)
+
+    def may_yet_be_seen(self, label: Label) -> bool:
+        """Whether the chute's sensor has neither shown nor refuted this drop."""
+        return self.is_unseen(label) and not self._chute.lacks(label.task, for_good=True)
+
+    def answer_unseen(self, robot: NodeId, label: Label, now: float) -> None:
+        """To the report of a drop that the sensor has not shown. Elsewhere that report would be believed
+        whenever this station is cut off, so the robot has to hear here that the sensor refutes it."""
+        if self.doubts[label].robot != robot:
+            return
+        if not self.may_yet_be_seen(label):
+            self._dock.send(robot, said.ReceiptCommitted(label.task))
+        elif now >= self.doubts[label].usual_until + _UNREAD_S:
+            self._dock.send(robot, said.ReceiptStored(label.task))  # it leaves, and keeps its report
 
     def _turn_away(self, robot: NodeId, label: Label, why: str, now: float) -> None:
         self.end_visit(robot, now)

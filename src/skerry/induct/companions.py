@@ -44,6 +44,16 @@ class Companions:
         rows, tasks = self._ledger.rows, self._tasks.get((row.carrier, row.trip), ())
         return [rows[task] for task in tasks if task != row.task and task in rows]
 
+    def may_have_taken_it_along(self, row: Row) -> bool:
+        """Whether this parcel may have gone down a chute in another's drop, as from the wrong position.
+
+        A drop that has delivered has left the others aboard, and a parcel that its robot has put into a
+        reject lane is there."""
+        unsettled = (
+            one for one in self.of(row) if one.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED)
+        )
+        return not row.rejected and any(one.may_have_used_a_permit(()) for one in unsettled)
+
 
 def is_aboard(row: Row) -> bool:
     """A parcel that has been given up still has to be taken to a reject lane."""

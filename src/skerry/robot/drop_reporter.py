@@ -17,7 +17,7 @@ from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 
 _STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
-_LOADED_STAY_S = 10.0
+_LOADED_STAY_S = 13.0  # a chute's sensor may take 10 s to refute a drop
 _TRIP_PATIENCES = 5  # no robot is kept for ever by a ledger that never answers
 
 

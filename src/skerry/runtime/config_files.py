@@ -102,6 +102,10 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     reject_parameters: Annotated[Mapping[str, str | float | bool], Meta(min_length=1)] = field(
         default_factory=lambda: {"stationName": "reject"}
     )  # what tells a drop into a reject lane from one into the chute beside it
+    # On, a vehicle whose factsheet leaves out the parameters of its pick and drop can work at all. It is off
+    # because a vehicle that really takes none would put rejects down a chute. Turn it on if yours obeys them.
+    # See journal/bugs/4006-a-drop-without-parameters-rejected-into-a-chute.md.
+    takes_unlisted_parameters: bool = False
     empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
     # On, it saves a trip to a reject lane each time that the vehicle is switched on. The time that saves was
     # not measured. It is off because Skerry can't check it, and a loaded vehicle would be taken for empty.

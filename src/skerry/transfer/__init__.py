@@ -19,6 +19,7 @@ explains the design.
     vehicle_end    a vehicle's answers to the signals
     deck           what a vehicle carries, and which lifts it has made, in a file
     deck_checks    whether the chassis bears that file out
+    empty_deck     when only a station's sensor can show that a lift has left nothing aboard
     load_watch     notes in that file what the load sensors show
     vehicle        steers the chassis, and reports to the robot
 

@@ -10,11 +10,13 @@ from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import (
     HOLD_S,
     MARK,
+    AskSeen,
     DeferStop,
     Go,
     Held,
     MayResume,
     Resume,
+    Seen,
     never_defer,
     unseal,
 )
@@ -24,6 +26,7 @@ from skerry.transfer.station_end import StationEnd
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
 _STAYS_OPEN_S = 60.0  # a slow gate counts as full meanwhile, so its carrier may have to come again
 _LONG_AWAITED_S = LIFT_PATIENCE_S + SLIDE_S
+_RENEW_S = LIFT_PATIENCE_S - 2 * SLIDE_S
 _TURN_S = 1.0
 _REST_S = SLIDE_S + 2.0  # a counter that has lost track finds it again once nothing can be sliding
 _REST_EVERY_S = 30.0
@@ -67,9 +70,19 @@ class InterlockedChute:
         match unseal(datagram, self._context):
             case robot, MayResume(nonce):
                 self._end.send(Resume(nonce, is_ordered=self._barred_at == inf and self.is_clear()), robot)
+            case robot, AskSeen(nonce, task):
+                if (has_passed := self._has_passed(task)) is not None:
+                    self._end.send(Seen(nonce, has_passed), robot)
             case robot, signal:
                 self._end.on_signal(robot, signal)
         return True
+
+    def _has_passed(self, task: str) -> bool | None:
+        """None while the sensor may yet see this parcel."""
+        end = self._end
+        if (order := end.orders.get(task)) is None:
+            return ParcelEvidence.SEEN in end.evidence(task)
+        return True if end.sight(task) is Sight.PASSED else False if order.is_refuted else None
 
     def is_full(self) -> bool:
         return self._sensor is not None and self._sensor.is_full()
@@ -141,8 +154,9 @@ class InterlockedChute:
     def evidence(self, task: str) -> ParcelEvidence:
         return self._end.evidence(task)
 
-    def lacks(self, task: str) -> bool:
-        return self._end.is_unseen(task)
+    def lacks(self, task: str, *, for_good: bool = False) -> bool:
+        order = self._end.orders.get(task)
+        return self._end.is_unseen(task) and not (for_good and order and not order.is_doubted)
 
     def fault(self) -> str:
         return self._end.fault() or self._why_it_is_blind()
@@ -161,6 +175,7 @@ class InterlockedChute:
 
     def result(self, task: str) -> Transfer:
         result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
+        self._keep_watching(task)
         if self._is_denied(task) and (sight := self._end.sight(task)) in (Sight.UNPASSED, Sight.BLIND):
             self._end.forget(task)
             result = Transfer.DENIED if sight is Sight.BLIND else Transfer.CALLED_OFF
@@ -169,6 +184,20 @@ class InterlockedChute:
         if result is not Transfer.IN_DOUBT or self._will_never_pass(task):
             self._settle(task)
         return result
+
+    def _keep_watching(self, task: str) -> None:
+        """A counter credits a parcel only while its drop is due, and a drop may stand still for any time."""
+        end = self._end
+        if (order := end.orders.get(task)) is None or order.state is not OrderState.LIFTING:
+            return
+        is_pending = end.now < order.said_begun_at + HOLD_S and end.sight(task) is not Sight.PASSED
+        if (
+            is_pending
+            and task in self._awaited
+            and end.now >= max(order.lifted_by, order.renewed_at) + _RENEW_S
+        ):
+            order.renewed_at = end.now
+            self._monitor.keep_open(task, order.robot)
 
     def _settle(self, task: str) -> None:
         self._awaited.discard(task)

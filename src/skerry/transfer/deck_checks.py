@@ -79,6 +79,12 @@ def has_ended_well(deck: Deck, lift: Lift, pose: Pose) -> bool:
     return loaded == (lift.action == "pick") and sensors_agree(deck, pose, apart_from=lift.position)
 
 
+def has_fumbled(deck: Deck, lift: Lift, pose: Pose) -> bool:
+    """Whether a pick has failed, and the sensor has had time, and shows no load. A blind stand can't tell."""
+    has_failed = lift.action == "pick" and pose.fumbled_lift == lift.id
+    return has_failed and pose.sensor(lift.position).loaded is False and not deck.goes_by_order
+
+
 def may_have_made(pick: Lift, pose: Pose) -> bool:
     """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt.
 
@@ -119,7 +125,7 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
     picks = pose.finished_picks and pose.sensor(deck.last_position).loaded and pose.finished_picks
     if picks and any(one.hex() in picks for one, begun in deck.holds if not begun):
         return True  # the vehicle has made a pick that it had reported as failed
-    if deck.lift and pose.handled_elsewhere:
+    if pose.handled_elsewhere and (deck.lift or any(one.has_a_known_parcel for one in deck.positions)):
         return True
     for number in numbers(deck, pose):
         if not deck.lift_at(number) and _has_changed(deck, pose, number):
@@ -188,7 +194,8 @@ def _salvaged(deck: Deck, pose: Pose, number: int) -> Position:
         return position
     if position.has_vanished and position.is_mistaken and not sensor.loaded:
         return position  # its ledger may have yet to hear that it can be in a chute
-    vanished = has_vanished(deck, pose, number) or bool(sensor.loaded)
+    is_fumbled = (own := deck.lift_at(number)) is not None and own.id == pose.fumbled_lift
+    vanished = has_vanished(deck, pose, number) or bool(sensor.loaded) or is_fumbled
     is_empty = sensor.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else sensor.label or UNKNOWN_PARCEL
     kept = Position(label, has_vanished=vanished, doubt=position.doubt, loading=position.loading)

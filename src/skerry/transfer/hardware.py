@@ -110,6 +110,9 @@ class Monitor:
     def withdraw(self, task: str) -> None:
         """Like `close`, but it goes on watching the parcel."""
 
+    def keep_open(self, task: str, robot: NodeId) -> None:
+        """Repeats a chute's `open`, since its vehicle is still in that drop."""
+
     def backlog(self) -> int:
         """How many diversions it has yet to make."""
         return 0
@@ -194,13 +197,14 @@ class Pose(Struct, frozen=True):
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
     load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
-    fumbled_lift: str = ""  # the id of one that has failed with nothing aboard; said before it is tried again
+    fumbled_lift: str = ""  # the id of a pick that has failed with nothing aboard
     progress: Progress | None = None  # of a vehicle that takes orders
     # A vehicle that has several load positions gives one record for each, in place of the fields above that
     # `Sensed` has. Each must hold one parcel, which no lift at another position moves: loads are not stacked.
     positions: tuple[Sensed, ...] = ()
     # If each `load_id` is the parcel's barcode, this is how many of its first characters the vehicle reports.
     barcode_chars: int = 0
+    begun_lift: str | None = None  # the id of one that is running or has finished; None if it can't tell
 
     @property
     def sensors(self) -> "Sequence[Sensor]":

@@ -122,11 +122,11 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     ticket: bytes = b""  # for renewing a hold that is unused
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: ParcelEvidence = ParcelEvidence.NONE  # that a lift which it has made has moved anything
-    is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
+    is_given_up: bool = False  # it began this pick, which has failed; at a blind stand it won't repeat it
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):
-    """The only signal that a vehicle begins: is the lift that it had begun still ordered?"""
+    """From a vehicle: is the lift that it had begun still ordered?"""
 
     nonce: bytes
     task: str
@@ -137,6 +137,20 @@ class Resume(Struct, frozen=True, tag=True, array_like=True):
     is_ordered: bool
     has_left: bool = False  # the parcel has, and the belt has moved on, so the pick must not be tried again
     must_wait: bool = False  # the belt's hardware is silent, so a pick may find nothing for now
+
+
+class AskSeen(Struct, frozen=True, tag=True, array_like=True):
+    """From a vehicle that can't tell whether its drop has emptied it, from protocol level 2 on."""
+
+    nonce: bytes
+    task: str
+
+
+class Seen(Struct, frozen=True, tag=True, array_like=True):
+    """A chute answers once its sensor has seen the parcel, or can no longer see it."""
+
+    nonce: bytes
+    has_passed: bool
 
 
 class AskClear(Struct, frozen=True, tag=True, array_like=True):
@@ -164,7 +178,7 @@ class Used(Struct, frozen=True, tag=True, array_like=True):
 
 
 _AfterAFault = MayResume | Resume | AskClear | Clear | RollCall | Used
-Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | _AfterAFault
+Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | AskSeen | Seen | _AfterAFault
 
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 

@@ -2,7 +2,8 @@
 
 To the rest of the robot, a pause looks like an emergency stop: the robot bids as a halted one, agrees to no
 transfer, and takes nobody for dead who stands in its way. But the vehicle only has its goal taken away. So a
-solid one stops where its navigator has already let it go, and a lift that has been ordered is carried out.
+solid one stops where its navigator has already let it go, and a lift that is running may finish. Any other
+lift waits for the resume, since its order would start the vehicle.
 """
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ class PausedChassis:
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
         self._pose: Pose | None = None
         self._goal: Cell | None = None  # the last that the vehicle was given
+        self._lift: Lift | None = None  # likewise, while that is its aim
         self.is_held = False
         """The vehicle counts as halted, and only because of a pause."""
 
@@ -39,6 +41,12 @@ class PausedChassis:
         return self._shown(replace(pose, done=False), is_held=pose.done)
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
+        lift = aim if isinstance(aim, Lift) else None
+        is_put_off = lift is not None and self._orders.has_a_pause and not self._may_go_on(lift)
+        self._lift = None if is_put_off else lift
+        if is_put_off:
+            self._goal, self._pose = None, (pose := self._chassis.pursue(None, now))
+            return pose and self._shown(replace(pose, done=False), is_held=True)
         if not self._orders.has_a_pause or isinstance(aim, Lift):
             self._goal = aim.cell if isinstance(aim, Lift) else aim
             self._pose, self.is_held = self._chassis.pursue(aim, now), False
@@ -47,6 +55,12 @@ class PausedChassis:
         if pose is None or pose.restarted or self._must_stand(pose) == stood:  # it says `restarted` only once
             return pose
         return self._approach(aim, now)
+
+    def _may_go_on(self, lift: Lift) -> bool:
+        pose = self._pose
+        if not (self._must_stand(pose) or lift.cell in self._orders.paused_cells):
+            return True
+        return lift == self._lift if pose is None or pose.begun_lift is None else lift.id == pose.begun_lift
 
     def _approach(self, goal: Cell | None, now: float) -> Pose | None:
         """A vehicle that has to stand keeps the berth or the charger that it has reached. It gets no new

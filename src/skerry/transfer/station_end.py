@@ -44,6 +44,7 @@ _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
 _AFTER_REFUSAL_S = 0.05
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
+_ENDS_WITHIN_S = 5.0  # beyond a lift, for a robot to learn that its parcel has gone
 _START_S = 8.0  # by then a loading that has been agreed has usually started, or has been called off
 
 
@@ -72,6 +73,9 @@ class _Order:
     said_unmoved_at: float = -inf  # likewise
     said_moved_at: float = inf
     said_clear_at: float = inf  # from then on its vehicle could no longer make this drop
+    renewed_at: float = -inf  # a chute's gate was last told that this drop is still due
+    passed_at: float = inf  # a chute's sensor first showed a passing
+    was_missed: bool = False  # by that sensor, for a whole drop after the vehicle last stirred
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # at the first `Go`, the gate had not seen the parcel pass
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
@@ -89,6 +93,11 @@ class _Order:
     @property
     def is_loading(self) -> bool:
         return self.go.deck is not None
+
+    @property
+    def is_doubted(self) -> bool:
+        """A sensor has watched in vain. That stands even if it can no longer tell."""
+        return self.is_refuted or self.was_missed
 
     def is_under_way(self, now: float) -> bool:
         return self.state in (OrderState.ORDERED, OrderState.LIFTING) and now < self.lifted_by + SLIDE_S
@@ -194,7 +203,7 @@ class StationEnd:
         if order.is_given_up:
             return Word.GAVE_UP
         if order.state is OrderState.MOVED:
-            return Word.DOUBTED if order.is_refuted else Word.FINISHED
+            return Word.DOUBTED if order.is_doubted else Word.FINISHED
         if order.go.begun and not (order.may_withdraw and self.is_abandoned(order)):
             return Word.BEGUN
         return Word.UNUSED if order.state is OrderState.LAPSED else Word.NONE
@@ -209,11 +218,20 @@ class StationEnd:
         """Whether a passing ends this order without the vehicle's word. A parcel that had passed before the
         order may have left with another vehicle. A vehicle that has fumbled its parcel tries again, and must
         not be presented the next. One with several parcels may have dropped another."""
-        if order.has_others:
+        if order.has_others or self.may_be_a_stray(order):
             return False
         quiet_by = order.stirred_at + QUIET_S + self._context.handling_s
         over_by = quiet_by if order.go.may_withdraw else order.lifted_by
         return order.was_unsensed and (order.has_a_load or self.now >= over_by)
+
+    def may_be_a_stray(self, order: _Order) -> bool:
+        """Whether what a chute's sensor has seen may be something else than the parcel, as when a person
+        sorts one by hand. Its vehicle is still in its drop, or was long after, or has kept the parcel."""
+        if order.is_loading:
+            return False
+        is_heard = self.now < order.said_begun_at + HOLD_S
+        went_on = order.said_begun_at > order.passed_at + self._context.handling_s + _ENDS_WITHIN_S
+        return is_heard or went_on or order.said_unmoved_at > order.said_begun_at > -inf
 
     def is_abandoned(self, order: _Order) -> bool:
         """Its vehicle has finished the pick, or has long given no sign of one. An empty deck counts as the
@@ -232,7 +250,7 @@ class StationEnd:
 
     def is_unseen(self, task: str) -> bool:
         """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
-        word = Word.DOUBTED if task in self.orders and self.orders[task].is_refuted else Word.FINISHED
+        word = Word.DOUBTED if task in self.orders and self.orders[task].is_doubted else Word.FINISHED
         return judge(word, self._sight_for_the_table(task)) is not Verdict.MOVED
 
     def evidence(self, task: str) -> ParcelEvidence:
@@ -262,6 +280,8 @@ class StationEnd:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
+        if not order.is_loading:
+            self._watch_the_drop(task, order)
         result = self._result(task, order)
         if self._context.hardware.real is Real.STATIONS and order.is_loading:
             self._judge_the_stand_in(task, order, result)
@@ -272,6 +292,12 @@ class StationEnd:
         is_unseen = result is Transfer.MOVED and ParcelEvidence.SEEN not in self.evidence(task)
         if is_unseen or order.is_refuted or result is Transfer.REFUTED:
             self._context.hardware.learn(Real.VEHICLES)
+
+    def _watch_the_drop(self, task: str, order: _Order) -> None:
+        if (sight := self.sight(task)) is Sight.PASSED:
+            order.passed_at = min(order.passed_at, self.now)
+        elif sight is Sight.UNPASSED and order.state in (OrderState.ORDERED, OrderState.LIFTING):
+            order.was_missed |= self.now >= order.stirred_at + self._context.handling_s + SLIDE_S
 
     def _result(self, task: str, order: _Order) -> Transfer:
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
@@ -375,6 +401,7 @@ class StationEnd:
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
+                order.was_missed &= order.state is OrderState.MOVED
                 order.has_a_load, order.has_missed = answer.has_a_load, answer.has_missed
                 order.is_seen_by_a_person &= answer.has_missed
                 order.was_unread |= self.sight(order.go.task) is Sight.UNREAD
@@ -390,6 +417,7 @@ class StationEnd:
             case Ended():
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now
+                order.was_missed &= order.state is OrderState.MOVED
                 # With a new nonce, a recording of this answer can't displace a later ticket.
                 order.go = replace(order.go, nonce=self.nonce(), ticket=answer.ticket)
                 order.expected_until = self.now + HOLD_S if answer.will_come else -inf

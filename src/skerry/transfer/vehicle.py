@@ -15,6 +15,7 @@ from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import (
     LIFT_PATIENCE_S,
+    UNKNOWN_PARCEL,
     Disk,
     Docking,
     Link,
@@ -92,7 +93,7 @@ class ChassisVehicle:
             return fault
         if self.end.is_refused:
             return VehicleFault.STAND_IN
-        if self.end.jammed:
+        if self.end.jammed or self.end.picks_no_more:
             return VehicleFault.LIFT_GIVEN_UP
         if self._file.is_failing:
             return VehicleFault.DECK_FILE
@@ -277,7 +278,8 @@ class ChassisVehicle:
         # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
         is_first, lift = end.pose is None, deck.lift
         is_held_up = self._inherits_lift or end.jammed or (end.recheck and not end.is_halted_with_a_load)
-        stops = lift is not None and (is_held_up or self._has_lost_its_belt(lift))
+        has_fumbled = lift is not None and lift.action == "pick" and end.inquiry is not None
+        stops = lift is not None and (is_held_up or has_fumbled or self._has_lost_its_belt(lift))
         hold = end.hold if self._recalled_to(end.pose) is None else None
         goal = end.berth_for(hold) if hold else self._goal
         if self._route and goal is not None and not (lift or hold):
@@ -297,7 +299,11 @@ class ChassisVehicle:
             only_the_lift = lift is not None and lost == [lift.position]
             self._distrust(pose, only_the_lift=only_the_lift and not deck_checks.is_behind(deck, pose))
         elif pose.restarted or (not is_first and deck_checks.is_unaccounted(deck, pose)):
+            if pose.restarted and lift and lift.action == "pick":
+                end.fumbles.note(lift)
             self._distrust(pose)
+        elif lift and (has_fumbled or deck_checks.has_fumbled(deck, lift, pose)):
+            self._await_the_belt(lift, pose, now)
         elif lift and self._inherits_lift:
             is_unread = pose.last_lift not in ("", lift.id) and now < self._first_heard_at + _LATE_ORDER_S
             if is_unread or not pose.done:  # it may yet finish the lift that it was told to cancel
@@ -320,6 +326,30 @@ class ChassisVehicle:
             self._goal, end.has_goal = None, False
         self._pursued_at = now
         return pose
+
+    def _await_the_belt(self, pick: Lift, pose: Pose, now: float) -> None:
+        """A pick that has failed may have left its parcel aboard, whatever the vehicle's sensor says."""
+        end = self.end
+        if end.inquiry is None:
+            self.due_at = now
+        if (is_empty := end.inquire(pick).answer(now)) is None and not self._has_lost_its_belt(pick):
+            return
+        self._inherits_lift = end.jammed = False
+        end.fumbles.note(pick)
+        if end.fumbles.blame_the_vehicle:
+            self._give_up(pick)
+        if is_empty and pose.sensor(pick.position).loaded is False:
+            self._file.note(deck_checks.undone(self._file.deck, pick, pose))
+        else:
+            self._distrust(replace(pose, fumbled_lift=pick.id), only_the_lift=True)
+
+    def _give_up(self, lift: Lift) -> None:
+        if lift.action == "pick":
+            self.end.jammed, self.end.picks_no_more = False, True
+        remedy = (
+            f"mend the lift{', or give it a box to drop' * (lift.station == 'reject')}, and restart the robot"
+        )
+        self._context.recorder.event("lift_given_up", action=lift.action, at=lift.station, remedy=remedy)
 
     def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
         """A drop needs none from a chute that is down, and a pick none if its load can't be another's."""
@@ -358,7 +388,7 @@ class ChassisVehicle:
     def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
-        position, sensor = deck.at(lift.position), pose.sensor(lift.position)
+        sensor = pose.sensor(lift.position)
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
         end.missed_pick = lift.id if picks and pose.done and sensor.loaded is False and not end.jammed else ""
@@ -368,12 +398,7 @@ class ChassisVehicle:
         if pose.done and self._unshown_s < waits_s:
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and deck_checks.has_ended_well(deck, lift, pose):
-            label, dropped = (position.label, None) if picks else (None, position.label)
-            ended = replace(position, label=label, load_id=sensor.load_id, has_vanished=False)
-            ended = replace(ended, was_shown=position.was_shown or bool(sensor.loaded))
-            self._file.note(replace(deck.with_position(lift.position, ended), lift=None, dropped=dropped))
-            self._watch.check_the_barcodes(pose)
-            end.on_lift_ended()
+            self._end_well(lift, pose)
         elif end.jammed and lift.delivers and sensor.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is
                 self._distrust(replace(pose, loaded=None, positions=()))
@@ -382,10 +407,25 @@ class ChassisVehicle:
             self._lifting_s += gap_s
             end.jammed = self._lifting_s > patience_s and (sensor.loaded != picks or rejects)
             if pose.done and end.jammed:  # it has come to rest
-                where = {"action": lift.action, "at": lift.station}
-                remedy = f"mend the lift{', or give it a box to drop' * rejects}, and restart the robot"
-                self._context.recorder.event("lift_given_up", **where, remedy=remedy)
+                self._give_up(lift)
                 self._file.note(deck_checks.undone(deck, lift, pose))
+
+    def _end_well(self, lift: Lift, pose: Pose) -> None:
+        end, deck = self.end, self._file.deck
+        position, sensor = deck.at(lift.position), pose.sensor(lift.position)
+        if (is_shown := end.has_emptied(lift)) is None:
+            self.due_at = min(self.due_at, end.inquire(lift).ask_at)
+            return
+        if lift.action == "pick":
+            label, dropped = position.label, None
+            end.fumbles.clear()
+        else:
+            label, dropped = None if is_shown else UNKNOWN_PARCEL, position.label
+        ended = replace(position, label=label, load_id=sensor.load_id, has_vanished=not is_shown)
+        ended = replace(ended, was_shown=position.was_shown or bool(sensor.loaded))
+        self._file.note(replace(deck.with_position(lift.position, ended), lift=None, dropped=dropped))
+        self._watch.check_the_barcodes(pose)
+        end.on_lift_ended()
 
     def _distrust(self, pose: Pose, *, only_the_lift: bool = False) -> None:
         remedy = "none: a load whose label can't be read goes to a reject lane"

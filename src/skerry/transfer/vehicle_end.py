@@ -31,12 +31,14 @@ from skerry.model.real_hardware import Real
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import Deck, DeckFile, Position
 from skerry.transfer.deck_checks import is_blind, is_missing, sensors_agree
+from skerry.transfer.empty_deck import Fumbles, Inquiry
 from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
     NONCE_BYTES,
     Ask,
     AskClear,
+    AskSeen,
     Begun,
     Clear,
     Confirm,
@@ -48,6 +50,7 @@ from skerry.transfer.interlock import (
     MayResume,
     Resume,
     RollCall,
+    Seen,
     Signal,
     Ticket,
     Used,
@@ -97,6 +100,9 @@ class VehicleEnd:
         self.pose: Pose | None = None
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
+        self.picks_no_more = False  # likewise, but that was a pick, so it still drops what it has
+        self.fumbles = Fumbles()
+        self._inquiry: Inquiry | None = None
         self.missed_pick = ""  # the id of one that has finished with nothing aboard
         self.is_belt_unread = False  # by its last word of the pick under way
         self.stays_away = False  # its robot is drained
@@ -135,13 +141,45 @@ class VehicleEnd:
 
     @property
     def can_lift(self) -> bool:
-        is_idle_for_good = self.is_refused and not self._file.deck.labels
+        is_idle_for_good = (self.is_refused or self.picks_no_more) and not self._file.deck.labels
         return not (self._file.is_failing or self.jammed or is_idle_for_good)
 
     @property
     def room(self) -> int:
         planned = self._context.positions_of(self._context.me)
-        return deck_checks.room(self._file.deck, self.pose, planned) if self.pose else 0
+        return (
+            deck_checks.room(self._file.deck, self.pose, planned)
+            if self.pose and not self.picks_no_more
+            else 0
+        )
+
+    @property
+    def inquiry(self) -> Inquiry | None:
+        """About the lift under way, which has ended."""
+        lift, inquiry = self._file.deck.lift, self._inquiry
+        return inquiry if inquiry and lift and inquiry.lift == lift.id else None
+
+    def inquire(self, lift: Lift) -> Inquiry:
+        self._inquiry = self.inquiry or Inquiry(lift.id, self.random_name(), self._now)
+        return self._inquiry
+
+    def has_emptied(self, lift: Lift) -> bool | None:
+        """Whether a drop that is done is shown to have taken its parcel. None while its chute may tell."""
+        if not lift.delivers or self._file.deck.was_loaded or not self._bare_word:
+            return True
+        if self._context.plan_port.protocol_level < 2:  # no chute can be asked
+            return False
+        inquiry = self.inquire(lift)
+        self.on_lift_ended()
+        if (is_empty := inquiry.answer(self._now)) is None and self._now >= inquiry.ask_at:
+            inquiry.asked_at = self._now
+            self._ask(AskSeen(inquiry.nonce, lift.task), lift)
+        return is_empty
+
+    def _ask(self, question: Signal, lift: Lift) -> None:
+        station = id_of(lift.station)
+        if sealed := seal(question, self._context, station):
+            self._dock.send(station, sealed)
 
     @property
     def _is_loaded(self) -> bool | None:
@@ -252,12 +290,17 @@ class VehicleEnd:
                     self.recheck.wait(self._now)
                 else:
                     self.resume()
+            case Seen() if (inquiry := self.inquiry) and inquiry.nonce == signal.nonce:
+                inquiry.is_empty = signal.has_passed
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
                 if is_here and signal.may_begin:
                     self._on_go(signal)
-                return self._account_for(signal, station)
+                answer = self._account_for(signal, station)
+                if isinstance(answer, Ended) and not answer.moved and self.fumbles.of(signal.hold):
+                    return replace(answer, is_given_up=True)
+                return answer
         return None
 
     def on_interrupted(self) -> None:
@@ -274,7 +317,7 @@ class VehicleEnd:
 
     def ask_to_resume(self) -> float:
         """If that is due. Says when to be called again."""
-        if (lift := self._file.deck.lift) is None:
+        if (lift := self._file.deck.lift) is None or self.inquiry:
             self.recheck = None
         elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
             self.on_interrupted()
@@ -285,9 +328,7 @@ class VehicleEnd:
         if self.recheck and self._has_lost_touch:
             self.recheck.has_left = False  # the vehicle may be picking on, so that answer is out of date
         if lift and self.recheck and self.recheck.is_due(self._now) and not self._has_lost_touch:
-            station = id_of(lift.station)
-            if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
-                self._dock.send(station, sealed)
+            self._ask(MayResume(self.recheck.nonce, lift.task), lift)
         return self.recheck.due if self.recheck else inf
 
     def on_lift_ended(self) -> None:
@@ -303,7 +344,7 @@ class VehicleEnd:
         self._unused_holds.difference_update(deck.used_holds)
         if self._file.write(replace(deck, last_position=lift.position)):
             self._context.recorder.event(lift.action, task=parcel and parcel.task, at=lift.station)
-            self.hold, self._cleared_at = None, self._now
+            self.hold, self._inquiry, self._cleared_at = None, None, self._now
             self._defer_stop(0.0)
 
     def random_name(self) -> bytes:
@@ -420,8 +461,12 @@ class VehicleEnd:
         is_unknown = begun is None and not go.is_waiting  # its disk is old or empty
         if pose is None or is_unknown or self._has_lost_touch:
             return None
+        inquiry = self.inquiry if deck.lift and deck.lift.id == go.hold.hex() else None
+        if inquiry and go.deck:  # a belt looks at its parcel only once the vehicle has long been silent
+            inquiry.is_empty = go.is_waiting or None
+            return None
         if begun:
-            is_lifting = deck.lift and deck.lift.id == go.hold.hex()
+            is_lifting = deck.lift and deck.lift.id == go.hold.hex() and not inquiry
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
             has_missed = self.missed_pick == go.hold.hex()
             lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
@@ -429,7 +474,7 @@ class VehicleEnd:
         may_be_used = go.deck and go.hold in self._inherited
         if is_blind(pose) and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
-        if go.deck and self.stays_away:
+        if go.deck and (self.stays_away or self.picks_no_more or self.fumbles.rule_out(go.hold)):
             return Ended(go.nonce, False)
         station = go.deck.induct if go.deck else sender  # a parcel's label may name another of its chutes
         is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))

@@ -109,6 +109,7 @@ class OverdueTracker:
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask, ledger.once_synced)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
+        self._companions = companions
         self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends, companions)
         self._trips, self._timers = self._leases.trips, self._leases.timers
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
@@ -268,6 +269,8 @@ class OverdueTracker:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged")
         elif row.picked and row.needs_a_sensor:
             self._end_unseen(row)
+        elif row.picked and self._companions.may_have_taken_it_along(row):
+            self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unloading")
         elif row.is_stranded:
             self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
         elif row.picked:

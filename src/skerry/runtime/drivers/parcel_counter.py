@@ -38,7 +38,7 @@ class ParcelCounter:
             self._awaited[task] = has_passed or (is_certain and self._read_at < self._due_by[task]) or None
 
     def open(self, task: str) -> None:
-        """Call it just after a reading."""
+        """Call it just after a reading. A repeat says that the drop is still due."""
         self._awaited.setdefault(task, False)
         self._due_by[task] = self._end_of_a_drop()
 

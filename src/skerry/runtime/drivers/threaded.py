@@ -139,6 +139,9 @@ class ThreadedHardware(Monitor):
             self._watches[task] = _Watch()
         self._has_work.set()
 
+    def keep_open(self, task: str, robot: NodeId) -> None:
+        self._order("open", task, task, robot, "")
+
     def close(self, task: str) -> None:
         self.on_settled(task)
 

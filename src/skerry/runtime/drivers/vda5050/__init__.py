@@ -10,6 +10,7 @@
     supervisor   compares the aim with the vehicle's state, and sends what would close the gap
     attempts     spaces out and bounds whatever is sent again
     lifts        what is known of the latest pick or drop, and whether it may be ordered
+    drops        the few histories of a drop that show a delivery
     positions    which load is on which load position
     charging     starts and stops it
     polling      asks for states, and tells when the vehicle is silent

@@ -9,7 +9,7 @@ from itertools import product
 
 from skerry.floors.graph import Node
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
+from skerry.runtime.drivers.vda5050.factsheet import Factsheet
 
 _REJECT = "reject"
 _DEVICE = ("lhd", "loadHandlingDevice")  # version 3.0.1 has renamed it
@@ -51,7 +51,10 @@ class LiftParameters:
         """Why a drop at one of these nodes could put its parcel in another place than is meant."""
         marks, listed = self._config.reject_parameters, self._listed("drop")
         remedy = "set reject_parameters to what sends a parcel to the reject lane"
-        if listed is not None and listed.keys().isdisjoint(marks):
+        if listed == {}:
+            remedy = "if it takes some all the same, set takes_unlisted_parameters"
+            yield f"its drop lists no parameters, so it can't be told to use a reject lane: {remedy}"
+        elif listed is not None and listed.keys().isdisjoint(marks):
             yield f"its drop takes no {' or '.join(marks)}: {remedy}"
         for action, node in product(("pick", "drop") if self._config.load_positions else (), chutes[:1]):
             key, its = self._device_key(action), self._listed(action)
@@ -73,6 +76,11 @@ class LiftParameters:
         return other if other in listed and own not in listed else own
 
     def _listed(self, action: str) -> dict[str, bool] | None:
-        """Whether each parameter that the vehicle takes is optional. None if it takes any."""
-        listed = (self._sheet.action(action) or ActionEntry(action)).action_parameters
-        return None if listed is None else {one.key: one.is_optional for one in listed}
+        """Whether each parameter that the vehicle takes is optional. None if it takes any.
+
+        By the standard, an action that a factsheet lists without parameters has none."""
+        entries = self._sheet.protocol_features.agv_actions
+        entry = next((one for one in entries if one.action_type == action), None)
+        if entry is None or (entry.action_parameters is None and self._config.takes_unlisted_parameters):
+            return None
+        return {one.key: one.is_optional for one in entry.action_parameters or ()}

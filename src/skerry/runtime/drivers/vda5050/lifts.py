@@ -1,19 +1,21 @@
 """What is known of the latest pick or drop, and whether it may be ordered.
 
-A lift is not idempotent. So it is ordered again only on evidence that no earlier order has moved the parcel:
+A lift is not idempotent. So it is ordered again only on evidence that no earlier order has moved the parcel,
+and a pick never on the vehicle's evidence alone:
 
     the action is         without a load sensor        if the sensor shows no change
     not shown yet         the same order again, once the vehicle has read on and still shows the one before
     FAILED, of a drop     ordered again                ordered again
-    FAILED, of a pick     in doubt                     ordered again
+    FAILED, of a pick     in doubt                     fumbled
     FINISHED              done                         no order at all, until the sensor agrees
     gone without a word   in doubt                     as if FINISHED
-    gone in an upset      in doubt                     ordered again if the sensor is trusted, else in doubt
+    gone in an upset      in doubt                     as if FAILED if the sensor is trusted, else in doubt
 
 An *upset* is whatever may have cut a lift short: a restart, a broken connection, a cancel, a new error or a
 person's hand. A sensor is *trusted* if it has shown the last lift promptly, and has ever shown a load. A lift
 *in doubt* is not ordered again, and the vehicle visits a reject lane. Its task ends `unconfirmed`, unless the
-belt sees the parcel wait. The robot then wants that lift anew.
+belt sees the parcel wait. The robot then wants that lift anew. A *fumbled* pick is treated alike, but the
+robot first waits in the berth for the belt's word. A drop delivers only by the table in `drops.py`.
 
 After a lift that has ended without FINISHED, `loads` counts only in a state that is proven to have been made
 once the sensor has had time (`polling.py`). If no such state comes, the lift is in doubt.
@@ -22,8 +24,8 @@ A vehicle may leave its cell in the course of a lift. But it counts as *pushed* 
 stopped, or across a *gap* in its states, which may hide a stop. A drop is *displaced* if the vehicle was
 pushed from its chute before the drop was seen to be made. That drop is cancelled, and delivers nothing. It is
 ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in doubt
-if the vehicle was pushed but still counts as being at the chute, or if its load has gone before it has read
-the order. If the state on which a drop was ordered may have been old, a later one has to show the load.
+if the vehicle was pushed but still counts as being at the chute. If the state on which a drop was ordered may
+have been old, a later one has to show the load.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -41,6 +43,7 @@ from math import inf
 from skerry.floors.floor import Cell
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
+from skerry.runtime.drivers.vda5050.drops import Drop, Step
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.state import State
@@ -49,8 +52,9 @@ from skerry.transfer.hardware import SENSOR_LAG_S, Aim, Lift
 
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
 _PROOF_WITHIN_S = 35.0  # a vehicle has to report every 30 s
+_STUCK_S = 10.0  # a load that is shown so long after its drop has stayed aboard, whatever takes it off later
 _BRAKING_M = 0.3  # how far a vehicle may still go once it is held in a lift
-_MOST_IN_DOUBT = 3  # with no good pick in between
+_MOST_IN_DOUBT = 3  # with no good pick in between; all the lifts of one parcel count as one
 _FINISHED_KEPT = 64
 _SENSOR_KEY = "sensor_is_trusted"
 
@@ -90,9 +94,15 @@ class _Attempt:
     was_done: bool = False  # at that time
     is_displaced: bool = False
     stands_since: float = inf  # at the chute
-    had_a_load: bool = False  # for a chute, when it was ordered
-    is_load_undated: bool = False  # the state that showed that load may have been old, and so far none is new
+    is_load_undated: bool = False  # the state that showed its load may have been old, and so far none is new
     ordered_at: float = -inf
+    step: Step = Step.UNBEGUN
+    was_let_go: bool = False  # it is a fumbled pick, and the robot has since been told that with another aim
+    is_wanted_anew: bool = False  # and has then asked for it again, which only its station's word allows
+
+
+_UNFINISHED = (Stage.FAILED, Stage.UPSET)
+_UNFAILED = (None, Stage.ORDERED, Stage.UNDER_WAY)
 
 
 class Lifts:
@@ -109,6 +119,7 @@ class Lifts:
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
         self._attempt: _Attempt | None = None
+        self._drop = Drop(deck.lift, was_shown=deck.was_loaded) if deck.lift and deck.lift.delivers else None
         self._finished: deque[str] = deque(maxlen=_FINISHED_KEPT)
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
@@ -120,7 +131,7 @@ class Lifts:
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
         self._may_be_blind = not has_sensor  # it has shown no load since it may have restarted
         self._has_a_lift_to_make = False  # by the latest aim
-        self._doubts = 0
+        self._doubts: set[str] = set()
         self._others: set[str] = set()  # other tools' lifts that it lists
         self._is_meddled_with = False
         self._cancelled: set[str] = set()
@@ -155,23 +166,34 @@ class Lifts:
     @property
     def are_untold(self) -> bool:
         """If so it gets no more, or it would go on dropping at a reject lane for ever."""
-        return self._doubts >= _MOST_IN_DOUBT
+        return len(self._doubts) >= _MOST_IN_DOUBT
 
     @property
     def may_hide_a_load(self) -> bool:
         """Whether its sensor may have missed a pick. One that looks new may only have forgotten it."""
-        has_failed = self._attempt is not None and self._attempt.picks and self._attempt.stage is Stage.FAILED
-        return not (self._trusts_sensor or has_failed)
+        return not self._trusts_sensor
 
     def fumbled(self, state: State | None) -> str:
-        """The latest lift, if it has ended unfinished with nothing aboard."""
+        """The latest lift, if it is a pick that has ended unfinished with nothing aboard."""
         attempt = self._attempt
-        if attempt and attempt.stage in (Stage.FAILED, Stage.UPSET) and state:
-            return "" if state.has_a_load_on(attempt.position) else attempt.lift
-        return ""
+        if not (attempt and state and attempt.stage in _UNFINISHED) or attempt.is_wanted_anew:
+            return ""
+        return attempt.lift if attempt.picks and not state.has_a_load_on(attempt.position) else ""
+
+    def begun(self, now: float) -> str:
+        """The latest lift, if it is running or has finished, so that to pursue it sends no order."""
+        if (attempt := self._attempt) is None or attempt.stage in _UNFINISHED:
+            return ""
+        return "" if attempt.stage is Stage.ORDERED and now >= attempt.since + _SETTLE_S else attempt.lift
+
+    def is_stuck(self, aim: Aim) -> bool:
+        """Whether the aim is a drop that has ended with its parcel still aboard."""
+        attempt = self._attempt
+        is_a_drop = attempt and isinstance(aim, Lift) and aim.delivers and aim.id == attempt.lift
+        return bool(attempt and is_a_drop and attempt.step is Step.STUCK)
 
     def begin_anew(self) -> None:
-        self._doubts = 0
+        self._doubts.clear()
 
     def on_disorder(self) -> None:
         """Loads have been where no lift has put them. Once that is over, all that is aboard is in doubt."""
@@ -184,8 +206,8 @@ class Lifts:
         self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
         attempt = _Attempt(lift.id, action_id, self.was_a_pick, lift.position, Stage.ORDERED, now)
         attempt.shown_before = state.order_id
-        attempt.had_a_load = lift.delivers and bool(state.has_a_load_on(lift.position))
-        attempt.is_load_undated = self._polling.made_at < self._polling.read_up_to
+        is_undated = self._polling.made_at < self._polling.read_up_to
+        attempt.is_load_undated = is_undated and bool(state.has_a_load_on(lift.position))
         self._attempt, attempt.ordered_at = attempt, now
 
     def recall(self, state: State, now: float, *, echoes: bool) -> None:
@@ -204,7 +226,7 @@ class Lifts:
         """The latest lift, which an earlier incarnation has ordered."""
         position = None if self._positions > 1 else 0
         if self._inherited and self._inherited.id == self.latest:
-            position = self._inherited.position
+            position, picks = self._inherited.position, self._inherited.action == "pick"
         return _Attempt(self.latest, action_id, picks, position, stage, now)
 
     def on_state(self, state: State, now: float) -> None:
@@ -232,20 +254,34 @@ class Lifts:
             stage = _next_stage(attempt, state, now, is_upset=is_upset, is_read=is_read)
             if stage is not attempt.stage:
                 attempt.stage, attempt.since = stage, now
-                self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
-            is_unread = stage is Stage.ORDERED and state.order_id == attempt.shown_before != ""
+                if attempt.picks and stage is Stage.FINISHED:
+                    self._doubts.clear()
             loaded = state.has_a_load_on(attempt.position)
             attempt.is_load_undated &= not (loaded and self._polling.made_at >= attempt.ordered_at)
-            is_unproven = is_unread or attempt.is_load_undated
-            attempt.is_in_doubt |= is_unproven and attempt.had_a_load and not loaded
+            attempt.step = _next_step(attempt, state, now, has_a_gap=has_a_gap)
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
+        self._note_the_drop(state)
+
+    def _note_the_drop(self, state: State) -> None:
+        if drop := self._drop:
+            attempt = self._attempt if self.stage_of(drop.lift) else None
+            step = attempt.step if attempt and not attempt.is_load_undated else Step.UNBEGUN
+            drop.note(step, state.has_a_load_on(drop.lift.position))
+
+    def _drop_of(self, aim: Aim) -> Drop | None:
+        drop = self._drop
+        return drop if drop and isinstance(aim, Lift) and drop.lift.id == aim.id else None
 
     def note_place(self, aim: Aim, cell: Cell, state: State) -> None:
-        attempt = self._attempt
-        if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
+        if not (isinstance(aim, Lift) and aim.delivers):
             return
-        is_done, stands = self.is_done(aim, state), cell == aim.cell and not state.driving
+        if (drop := self._drop_of(aim)) is None:
+            drop = self._drop = Drop(aim)
+            self._note_the_drop(state)
+        if not (attempt := self._attempt) or attempt.lift != aim.id:
+            return
+        is_done, stands = drop.has_let_go, cell == aim.cell and not state.driving
         attempt.stands_since = min(attempt.stands_since, self._polling.heard_at) if stands else inf
         if cell == aim.cell:
             is_dated = self._polling.made_at >= attempt.stands_since + SENSOR_LAG_S
@@ -269,25 +305,46 @@ class Lifts:
             self._doubted = ""
         if verdict := self._doubt_of_an_empty_deck(aim, state):
             return verdict
+        if (drop := self._drop_of(aim if isinstance(aim, Lift) else self._inherited)) and drop.is_in_doubt:
+            is_open = self.stage_of(drop.lift) is Stage.UNDER_WAY
+            may_be_starting = is_open and state.loads is None and not state.is_automatic
+            sensed_from = max(self._sensed_from, self._back_at + SENSOR_LAG_S)
+            if may_be_starting or self._awaits_a_state_from(sensed_from):
+                return Verdict.WAIT  # the load may yet be shown again
+            return self._give_up(drop.lift.id)
         if (attempt := self._attempt) is None:
             return Verdict.CLEAR
         if self._inherited and (attempt.stage is not Stage.UPSET or self.is_done(self._inherited, state)):
-            self._inherited = self._inherited if attempt.stage is Stage.UNDER_WAY else None
+            is_open = attempt.stage is Stage.UNDER_WAY or (drop and attempt.stage is Stage.FAILED)
+            self._inherited = self._inherited if is_open else None
         lift = aim if isinstance(aim, Lift) else self._inherited
+        is_the_aim = isinstance(aim, Lift) and aim.id == attempt.lift
+        attempt.is_wanted_anew |= is_the_aim and attempt.was_let_go
         verdict = self._weigh(attempt, lift if lift and lift.id == attempt.lift else None, state, now)
         if verdict is Verdict.IN_DOUBT:
-            self._doubted = attempt.lift
-            self._attempt, self._doubts = None, self._doubts + 1
+            self._doubts.add((lift and lift.task) or attempt.lift)
+            return self._give_up(attempt.lift)
+        if verdict is Verdict.CLEAR and not is_the_aim and self.fumbled(state):
+            attempt.was_let_go |= state.has_a_load_on(attempt.position) is False
         return verdict
 
+    def _give_up(self, lift: str) -> Verdict:
+        self._doubted = lift
+        self._attempt = self._inherited = self._drop = None
+        return Verdict.IN_DOUBT
+
     def is_done(self, lift: Lift, state: State) -> bool:
-        """A sensor that is not trusted doesn't spare the vehicle its drop at a reject lane."""
+        """A sensor that is not trusted doesn't spare the vehicle its drop at a reject lane. Some vehicles
+        fail a drop of nothing, and for them a sensor that `load_sensor` vouches for has the last word."""
+        if lift.delivers:
+            return (drop := self._drop_of(lift)) is not None and drop.has_delivered
         stage = self.stage_of(lift)
         if (loaded := state.has_a_load_on(lift.position)) is None:
             return stage is Stage.FINISHED
-        is_spared = self._trusts_sensor and not lift.is_forced
-        is_untried = not (is_spared or lift.delivers or stage in (Stage.FINISHED, Stage.GONE))
-        return loaded if lift.action == "pick" else not (loaded or is_untried)
+        if lift.action == "pick":
+            return loaded
+        is_spared = not lift.is_forced or (self._has_sensor and stage is Stage.FAILED)
+        return not loaded and (stage in (Stage.FINISHED, Stage.GONE) or (is_spared and self._trusts_sensor))
 
     def stage_of(self, lift: Lift) -> Stage | None:
         return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
@@ -302,9 +359,11 @@ class Lifts:
             or self.is_displaced(lift)
         ):
             return False
-        if attempt is None or attempt.stage is not Stage.ORDERED:
-            return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
-        return self._polling.read_up_to >= attempt.since + _SETTLE_S
+        if attempt and attempt.stage is Stage.ORDERED:
+            return self._polling.read_up_to >= attempt.since + _SETTLE_S
+        if attempt is None or attempt.lift != lift.id:
+            return True
+        return attempt.stage in _UNFINISHED and (lift.action == "drop" or attempt.is_wanted_anew)
 
     def _was_pushed(self, previous: State | None, state: State, *, has_a_gap: bool) -> bool:
         """A state that has no position is a gap too, and the next that has one is judged."""
@@ -332,7 +391,7 @@ class Lifts:
             return None
         if self.stage_of(lift) is Stage.FINISHED:
             return None
-        if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
+        if lift.action == "pick" and self.stage_of(lift) in _UNFAILED and lift is not self._inherited:
             return None
         if self._awaits_a_state_from(sensed_from := self._back_at + SENSOR_LAG_S):
             return Verdict.WAIT
@@ -342,9 +401,7 @@ class Lifts:
         self._set_trust(False)
         if lift.station == "reject":  # the vehicle then makes that drop, whatever its sensor says
             return None
-        self._doubted = lift.id
-        self._attempt = self._inherited = None
-        return Verdict.IN_DOUBT
+        return self._give_up(lift.id)
 
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
         """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""
@@ -367,6 +424,10 @@ class Lifts:
             return Verdict.CLEAR
         if has_failed_to_pick and state.loads is None:
             return Verdict.WAIT if self.is_settling else Verdict.IN_DOUBT
+        if stage is Stage.FAILED and now < attempt.since + _SETTLE_S:
+            return (
+                Verdict.WAIT
+            )  # the robot learns of the failure before any new order, since it may be paused
         if stage in (Stage.GONE, Stage.UPSET) and not is_late:
             return Verdict.WAIT
         is_undone = state.loads is not None and self._trusts_sensor
@@ -401,7 +462,8 @@ class Lifts:
             attempt.is_timed &= not is_upset
             is_proven = self._trusts_sensor or (attempt.picks and attempt.is_timed)
             self._set_trust(attempt.is_sensed and not is_late and is_proven)
-            self._doubts *= not (attempt.picks and attempt.is_sensed)
+            if attempt.picks and attempt.is_sensed:
+                self._doubts.clear()
         attempt.is_in_doubt |= is_upset and is_late and not (is_listed or attempt.is_sensed)
 
     def _set_trust(self, is_trusted: bool) -> None:
@@ -450,3 +512,22 @@ def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, 
     if has_the_order and (may_list_it_yet or not state.is_automatic):
         return Stage.UNDER_WAY
     return Stage.UPSET if is_upset else Stage.GONE
+
+
+def _next_step(attempt: _Attempt, state: State, now: float, *, has_a_gap: bool) -> Step:
+    """For the table in `drops.py`. The attempt has this state's stage already."""
+    step, loaded = attempt.step, state.has_a_load_on(attempt.position)
+    if attempt.stage in (Stage.FINISHED, Stage.GONE):
+        lag_s = SENSOR_LAG_S if state.is_held else _STUCK_S
+        if step is Step.STUCK or (loaded and now >= attempt.since + lag_s):
+            return Step.STUCK
+        if attempt.stage is Stage.FINISHED:
+            return Step.FINISHED
+        has_run = step is Step.UNLISTED or (step is Step.RUNNING and not has_a_gap)
+        return Step.UNLISTED if has_run and loaded is not None else Step.FAILED
+    status = next((one.action_status for one in state.actions if one.action_id == attempt.action_id), "")
+    if attempt.stage in _UNFINISHED or status == "RETRIABLE":
+        return Step.FAILED
+    if status == "RUNNING" or (not status and step is Step.RUNNING and not has_a_gap):
+        return Step.HELD if state.is_held else Step.RUNNING
+    return Step.HELD if status == "PAUSED" else Step.UNBEGUN

@@ -176,6 +176,7 @@ class Pilot:
                 finding = diagnosis.of_its_position(state, self._config.map_id, is_on_the_map=is_on_the_map)
         self._diagnosis.note(finding, state, now)
         self._want_a_reading_at_rest(pose, now)
+        pose = pose and replace(pose, begun_lift=self._lifts.begun(now))
         if pose and (relay := self._supervisor.relay):
             self._note_progress(relay, aim, cell, now, is_released=is_released)
             return replace(pose, progress=self._progress)
@@ -295,7 +296,9 @@ class Pilot:
         if disorder := self._positions.disorder(state, aim):
             self._lifts.on_disorder()
             pose = self._unsettled(halted=True, stalled=True)
-            why = f"{disorder}: take that off, and check load_positions"
+            why = f"{disorder}: take that off" + ", and check load_positions" * bool(
+                self._config.load_positions
+            )
             return pose and replace(pose, handled_elsewhere=True), Finding(VehicleFault.LOAD_SENSOR, why)
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
@@ -303,7 +306,8 @@ class Pilot:
             pose = self._unsettled(halted=True, stalled=True)
             # The lift may have moved another position's load, whose task has to learn that.
             shown = self._positions.sensed(state if verdict is Verdict.CONTRADICTED else None)
-            return pose and replace(pose, positions=shown), finding
+            is_stuck = self._lifts.is_stuck(aim)
+            return pose and replace(pose, positions=shown, handled_elsewhere=is_stuck), finding
         pose = self._unsettled(halted=halted)
         assert pose is not None
         if verdict is not Verdict.CLEAR:

@@ -5,9 +5,9 @@ listing it in its state, where it stays until the next order (version 2) or unti
 So the wait between requests doubles with every few that are listed, until the vehicle's own reports come
 first. Its state then stops growing.
 
-A stalled link delivers old states, so a state counts as no newer than the one before it without proof. There
-are two proofs. Its timestamp shows how much later it was made, though the vehicle's clock need not agree with
-the robot's. And a state that shows a request or an order was made after that was sent.
+A stalled link delivers old states, so a state counts as no newer than the one before it without proof. The
+only proof is an echo: a state that shows a request or an order was made after that was sent. A timestamp is
+none, since the vehicle's clock may jump.
 """
 
 from math import inf
@@ -23,7 +23,6 @@ _OWN_REPORTS_S = 30.0
 _ANSWER_S = 3.0
 _READ_WITHIN_S = 2.0  # is assumed of a vehicle that doesn't echo
 _ECHO_WITHIN_S = 10.0
-_DRIFT = 1.01  # the robot's clock may run so much faster than the vehicle's
 _FEW = 8
 _DOUBLINGS = 8  # they take the wait of a busy vehicle beyond its own reports
 _IDS_KEPT = 64
@@ -43,7 +42,7 @@ class Polling:
         """A state is needed that the vehicle has made no sooner than this."""
         self._writer = writer
         self._sent_at: dict[str, float] = {}  # by the id of a request or an order
-        self._clock_s: float | None = None  # the vehicle's, in the latest state
+        self._lists_requests = False  # of any kind
         self._listed = 0
         self._asked_at = self._prodded_at = -inf
         self._unanswered_since = inf
@@ -69,20 +68,15 @@ class Polling:
         self.echoes |= any(one.action_id in self._sent_at for one in listed)
         shown = (state.order_id, *(one.action_id for one in state.actions))
         self.echoed_up_to = max(self.echoed_up_to, *(self._sent_at.get(one, -inf) for one in shown))
-        self.made_at = max(self._date(state, now), self.echoed_up_to)
+        # The first state counts as new, since every wait begins after it has come.
+        self.made_at = max(now if self.heard_at == -inf else self.made_at, self.echoed_up_to)
+        self._lists_requests |= bool(listed or state.own(Kind.FACTSHEET_REQUEST))
         read_within_s = _ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S
-        assumed = min(max(self.made_at, now - self._overdue_s), now - read_within_s)
+        overdue_s = self._overdue_s if self._lists_requests else 0.0  # no wait would bring a proof
+        assumed = min(max(self.made_at, now - overdue_s), now - read_within_s)
         self.read_up_to = max(self.read_up_to, assumed, self.echoed_up_to)
         self.heard_at, self._listed, self._unanswered_since = now, len(listed), inf
         self._unanswered.begin_anew()
-
-    def _date(self, state: State, now: float) -> float:
-        """The first state counts as new, since every wait begins after it has come."""
-        before_s, self._clock_s = self._clock_s, (clock_s := state.clock_s)
-        if self.heard_at == -inf:
-            return now
-        run_s = 0.0 if clock_s is None or before_s is None else max(clock_s - before_s, 0.0)
-        return min(now, self.made_at + run_s * _DRIFT)
 
     def is_silent(self, now: float) -> bool:
         timing = self._writer.sheet.protocol_limits.timing

@@ -26,11 +26,13 @@ class Positions:
                 load.position = 0 if is_implied else None
 
     def disorder(self, state: State, aim: Aim) -> str:
-        """Why no lift could be trusted to move just its own parcel. A load may be anywhere during a lift.
-        A single load that names no position is harmless, since the vehicle then gets no second one."""
-        loads = () if state.is_lifting else state.loads or ()
-        is_on_the_first = not (isinstance(aim, Lift) and aim.position)
-        if not self._names or (len(loads) == 1 and not loads[0].load_position and is_on_the_first):
+        """Why no lift could be trusted to move just its own parcel. During a lift, a load may be on any of
+        several positions. A single load that names no position is harmless, since the vehicle then gets no
+        second one."""
+        loads = state.loads or ()
+        if state.is_lifting and (len(self._names) > 1 or len(loads) == 1):
+            return ""
+        if len(loads) == 1 and not loads[0].load_position and not (isinstance(aim, Lift) and aim.position):
             return ""
         for load in loads:
             if load.position is None:
