@@ -66,6 +66,9 @@ class PilotedChassis:
         pose = self._chassis.pursue(lift, now) if was_there else self._chassis.release(order, aim, now)
         if pose is None or pose.progress is None:
             return None
+        progress = pose.progress
+        if self._ignores_turns:
+            pose = replace(pose, halted=True, stalled=True)
         is_kept = pose.halted or pose.is_at_a_door
         if not pilot.is_placed:
             pilot.place(pose.cell)
@@ -78,7 +81,14 @@ class PilotedChassis:
         # A lift may take the vehicle into another cell, and its progress then stays as it was.
         cell = pilot.stop_cell if lift and was_there and pose.progress == self._progress else pose.cell
         self._progress = pose.progress
-        pilot.step(pose.progress, cell, now, is_done=is_done, is_kept=is_kept)
+        is_held = pose.halted and not pose.stalled  # a stalled vehicle still gets its orders
+        pilot.step(
+            replace(progress, is_held=True) if is_held else progress,
+            cell,
+            now,
+            is_done=is_done,
+            is_kept=is_kept,
+        )
         if lift and not was_there:  # only the order is done
             pose = replace(pose, done=False)
         if pilot.order is not order:
@@ -88,6 +98,10 @@ class PilotedChassis:
             pose = self._chassis.pursue(lift, now) or pose
         done = pose.done and self._is_at(goal)
         return replace(pose, done=done, stop_cell=pilot.stop_cell, sight=pilot.sight)
+
+    @property
+    def _ignores_turns(self) -> bool:
+        return isinstance(self._chassis, FaultFinder) and self._chassis.fault() is VehicleFault.IGNORES_TURNS
 
     def _is_at(self, goal: Cell | None) -> bool:
         return self.pilot.is_at_rest and goal in (None, self.pilot.stop_cell)
