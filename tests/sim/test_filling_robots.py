@@ -224,6 +224,18 @@ def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
     assert all(first != second for first, second in trips)
 
 
+@pytest.mark.parametrize("has_dropped", [False, True])
+def test_a_lost_robots_parcels_are_unconfirmed_if_a_drop_may_have_taken_the_wrong_one(has_dropped):
+    """Bug 2981."""
+    site = Site(overdue_s=5.0, grace_s=10.0, give_up_s=40.0, withhold_s=12.0)
+    site.load(a=[EAST], b=[WEST])
+    site.physics.wrong_position = lambda robot, lift: 1 - lift.position if lift.delivers else None
+    assert not has_dropped or site.run(60, site.drops, step_s=0.01)
+    site.crash(0, for_s=10_000)
+    assert site.run(900, lambda: all(site.status(one).reason for one in "ab"), step_s=20)
+    assert {site.status(one).reason for one in "ab"} == {"unconfirmed" if has_dropped else "carrier_lost"}
+
+
 @pytest.mark.full
 def test_a_parcel_that_was_dropped_from_the_wrong_position_never_waits_again():
     site = Site()

@@ -124,10 +124,11 @@ class _WatchingBelt(BareStand, Monitor):
 class AgvSite(transfer_site.Site):
     """`read` and `follow` assert that each answer is true of where the parcel really is."""
 
-    def __init__(self, monkeypatch, kind, delay_s=0.0, belt_sees=False, **more):
+    def __init__(self, monkeypatch, kind, delay_s=0.0, belt_sees=False, is_patient=True, **more):
         self.kind, self.delay_s, self.belt_sees = kind, delay_s, belt_sees
         monkeypatch.setattr(transfer_site, "Vehicle", _Vehicle)
-        super().__init__(monkeypatch, robots=1, overdue_s=120.0, grace_s=60.0, give_up_s=270.0, **more)
+        times = {"overdue_s": 120.0, "grace_s": 60.0, "give_up_s": 270.0} if is_patient else {}
+        super().__init__(monkeypatch, robots=1, **times, **more)
         self.wired = self.vehicles[0].wired
         self.agv = self.wired.agv
 

@@ -6,7 +6,6 @@ is held, has yet to begin, or has long ended its drop.
 """
 
 import json
-from types import SimpleNamespace
 from typing import NamedTuple
 
 import pytest
@@ -15,6 +14,7 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.chart import Chart
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
 from skerry.runtime.drivers.vda5050.lifts import Lifts, Verdict
+from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.positions import Positions
 from skerry.runtime.drivers.vda5050.state import read_state
 from skerry.transfer.deck import Deck
@@ -86,7 +86,7 @@ class Driver:
 
     def __init__(self, omits_loads):
         self.now, self.header_id, self.omits_loads, self.has_restarted = 0.0, 0, omits_loads, False
-        self.polling, self.answer = SimpleNamespace(), None
+        self.polling, self.answer = Polling(None), None
         self.lifts = Lifts(Memory(), Deck(), self.polling, self.CHART, has_sensor=True, positions=0)
         self.hear(World())
         self.lifts.on_ordered(DROP, self.ORDER, self.hear(World(), after_s=5), self.now)

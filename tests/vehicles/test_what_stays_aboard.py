@@ -101,11 +101,11 @@ class FailsSomePicks(Agv):
 
 @pytest.mark.parametrize(("wedged", "fault"), [("P", None), ("PQR", "lift_given_up")])
 def test_only_failed_picks_of_several_parcels_put_a_robot_out_of_service(monkeypatch, wedged, fault):
-    site = site_with(monkeypatch, having(FailsSomePicks), "")
+    site = site_with(monkeypatch, having(FailsSomePicks), "", is_patient=False)
     site.agv.gets = lambda: site.vehicles[0].presented not in wedged
     for parcel in "PQR":
         site.submit(parcel)
-        site.follow(parcel, for_s=300)
+        site.follow(parcel, for_s=40)
     assert site.vehicles[0].driver.fault() == fault
     assert [site.places[one] == "stand" for one in "PQR"] == [one in wedged for one in "PQR"]
 

@@ -401,7 +401,6 @@ class StationEnd:
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
-                order.was_missed &= order.state is OrderState.MOVED
                 order.has_a_load, order.has_missed = answer.has_a_load, answer.has_missed
                 order.is_seen_by_a_person &= answer.has_missed
                 order.was_unread |= self.sight(order.go.task) is Sight.UNREAD

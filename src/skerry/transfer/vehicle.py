@@ -346,6 +346,8 @@ class ChassisVehicle:
     def _give_up(self, lift: Lift) -> None:
         if lift.action == "pick":
             self.end.jammed, self.end.picks_no_more = False, True
+        else:
+            self.end.given_up_drop = lift.id
         remedy = (
             f"mend the lift{', or give it a box to drop' * (lift.station == 'reject')}, and restart the robot"
         )

@@ -101,6 +101,7 @@ class VehicleEnd:
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.picks_no_more = False  # likewise, but that was a pick, so it still drops what it has
+        self.given_up_drop = ""  # its id
         self.fumbles = Fumbles()
         self._inquiry: Inquiry | None = None
         self.missed_pick = ""  # the id of one that has finished with nothing aboard
@@ -471,6 +472,8 @@ class VehicleEnd:
             has_missed = self.missed_pick == go.hold.hex()
             lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
+        if go.hold.hex() == self.given_up_drop:  # so what its chute counts from now on is no delivery
+            return Ended(go.nonce, False)
         may_be_used = go.deck and go.hold in self._inherited
         if is_blind(pose) and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done

@@ -95,6 +95,7 @@ class _Attempt:
     is_displaced: bool = False
     stands_since: float = inf  # at the chute
     is_load_undated: bool = False  # the state that showed its load may have been old, and so far none is new
+    first_ordered_at: float = -inf  # under this id; a state that shows the id is no older
     ordered_at: float = -inf
     step: Step = Step.UNBEGUN
     was_let_go: bool = False  # it is a fumbled pick, and the robot has since been told that with another aim
@@ -140,7 +141,7 @@ class Lifts:
     @property
     def is_settling(self) -> bool:
         """An earlier state doesn't prove that a cancelled lift has stayed cancelled."""
-        return self._awaits_a_state_from(self._settled_at)
+        return self._polling.awaits_a_state_from(self._settled_at)
 
     @property
     def wanted_from(self) -> float:
@@ -150,7 +151,7 @@ class Lifts:
             times.append(self._back_at + SENSOR_LAG_S)
         if (attempt := self._attempt) and attempt.is_displaced:
             times.append(attempt.stands_since + SENSOR_LAG_S)
-        return min(filter(self._awaits_a_state_from, times), default=inf)
+        return min(filter(self._polling.awaits_a_state_from, times), default=inf)
 
     @property
     def _sensed_from(self) -> float:
@@ -158,10 +159,6 @@ class Lifts:
         if (attempt := self._attempt) is None or attempt.stage not in (Stage.FAILED, Stage.GONE, Stage.UPSET):
             return -inf
         return attempt.since + SENSOR_LAG_S
-
-    def _awaits_a_state_from(self, time: float) -> bool:
-        """The wait also ends if the states that come have long proven nothing."""
-        return self._polling.made_at < time and self._polling.heard_at < time + _PROOF_WITHIN_S
 
     @property
     def are_untold(self) -> bool:
@@ -208,6 +205,8 @@ class Lifts:
         attempt.shown_before = state.order_id
         is_undated = self._polling.made_at < self._polling.read_up_to
         attempt.is_load_undated = is_undated and bool(state.has_a_load_on(lift.position))
+        last = self._attempt
+        attempt.first_ordered_at = last.first_ordered_at if last and last.action_id == action_id else now
         self._attempt, attempt.ordered_at = attempt, now
 
     def recall(self, state: State, now: float, *, echoes: bool) -> None:
@@ -257,7 +256,7 @@ class Lifts:
                 if attempt.picks and stage is Stage.FINISHED:
                     self._doubts.clear()
             loaded = state.has_a_load_on(attempt.position)
-            attempt.is_load_undated &= not (loaded and self._polling.made_at >= attempt.ordered_at)
+            attempt.is_load_undated &= not (loaded and self._polling.made_at >= attempt.first_ordered_at)
             attempt.step = _next_step(attempt, state, now, has_a_gap=has_a_gap)
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
@@ -309,7 +308,7 @@ class Lifts:
             is_open = self.stage_of(drop.lift) is Stage.UNDER_WAY
             may_be_starting = is_open and state.loads is None and not state.is_automatic
             sensed_from = max(self._sensed_from, self._back_at + SENSOR_LAG_S)
-            if may_be_starting or self._awaits_a_state_from(sensed_from):
+            if may_be_starting or self._polling.awaits_a_state_from(sensed_from):
                 return Verdict.WAIT  # the load may yet be shown again
             return self._give_up(drop.lift.id)
         if (attempt := self._attempt) is None:
@@ -393,7 +392,7 @@ class Lifts:
             return None
         if lift.action == "pick" and self.stage_of(lift) in _UNFAILED and lift is not self._inherited:
             return None
-        if self._awaits_a_state_from(sensed_from := self._back_at + SENSOR_LAG_S):
+        if self._polling.awaits_a_state_from(sensed_from := self._back_at + SENSOR_LAG_S):
             return Verdict.WAIT
         is_blind = self._polling.made_at < sensed_from or (lift.delivers and self._may_be_blind)
         if state.is_lifting or not is_blind:
@@ -414,7 +413,7 @@ class Lifts:
                 return Verdict.CONTRADICTED if is_late else Verdict.WAIT
             attempt.is_sensed = True
         if state.loads is not None and self._polling.made_at < self._sensed_from:
-            return Verdict.WAIT if self._awaits_a_state_from(self._sensed_from) else Verdict.IN_DOUBT
+            return Verdict.WAIT if self._polling.awaits_a_state_from(self._sensed_from) else Verdict.IN_DOUBT
         has_failed_to_pick = stage is Stage.FAILED and attempt.picks  # perhaps with the parcel aboard
         if wanted is None:
             return Verdict.CLEAR

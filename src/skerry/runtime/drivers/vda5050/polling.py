@@ -78,6 +78,11 @@ class Polling:
         self.heard_at, self._listed, self._unanswered_since = now, len(listed), inf
         self._unanswered.begin_anew()
 
+    def awaits_a_state_from(self, time: float) -> bool:
+        """The wait also ends if the states that come have long proven nothing."""
+        within_s = _OWN_REPORTS_S + 5.0 if self._lists_requests else _ECHO_WITHIN_S
+        return self.made_at < time and self.heard_at < time + within_s
+
     def is_silent(self, now: float) -> bool:
         timing = self._writer.sheet.protocol_limits.timing
         is_unanswered = self.echoes and now >= self._unanswered_since + timing.min_state_interval + _ANSWER_S
