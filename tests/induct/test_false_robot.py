@@ -256,7 +256,7 @@ def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed(
 def test_one_cut_link_does_not_let_a_robot_overrule_the_chutes_sensor(reported_at, delay_s):
     site = FakeSite(6)
     chute = site.hardware[EJECT]
-    chute.result, chute.lacks = lambda _: Transfer.IN_DOUBT, lambda _: True
+    chute.result, chute.lacks = lambda _: Transfer.IN_DOUBT, lambda _, **__: True
 
     def fate(point):
         if site.delivered and reported_at == HOME and (point.node, point.to) == (0, EJECT):
