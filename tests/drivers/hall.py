@@ -11,7 +11,7 @@ from tests.runtime import bench
 HERE = Path(__file__).parent
 EXAMPLE = bench.ROOT / "examples" / "light_barrier"
 OWN = {
-    "belts": ["BROKEN"],
+    "belts": ["BROKEN", "PRESENTING"],
     "chutes": ["EAGER", "UNTYPED", "UNSTARTABLE", "Cart"],
     "docks": ["DOCK", "EAGER"],
     "radios": ["RADIO", "ECHO"],

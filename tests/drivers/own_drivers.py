@@ -70,6 +70,7 @@ def with_only(**methods):
 
 DOCK, RADIO, ECHO = Driver(Folder, Dock), Driver(Folder, Radio), Driver(Folder, EchoingRadio)
 CART = Driver(Settings, Cart)
+PRESENTING = with_only(open=lambda self, task, robot, token: None)
 EAGER = with_only(has_passed=lambda self, task: True)
 UNTYPED = with_only(is_full=lambda self: "0")
 BROKEN = with_only(scan=lambda self: [Label("P", 1, 1 // 0)])

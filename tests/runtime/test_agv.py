@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.drivers.hall import Controller
+from tests.drivers.hall import install_plugins
 from tests.runtime.bench import MAP, bench, eventually, own_address
 
 pytestmark = pytest.mark.full
@@ -92,12 +92,13 @@ def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
 
 @pytest.mark.parametrize("is_blind", [False, True])
 def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_done_again(
-    tmp_path, is_blind
+    tmp_path, monkeypatch, is_blind
 ):
+    install_plugins(tmp_path, monkeypatch)
     with bench(tmp_path, inducts=1, ejects=2) as site:
+        with site.editing("induct-0") as induct:
+            induct |= {} if is_blind else {"belt": {"kind": "presenting"}}
         start_agv(site, "2.1.0")
-        if not is_blind:  # a pick is repeated only at a belt that sees its parcel wait
-            Controller(site, {"induct-0": INDUCT_XY}, ["agv"]).start()
         with site.editing("robot-0") as robot:
             robot["vehicle"]["load_type"] = "one that this vehicle can't lift"
         site.start(*site.names)

@@ -314,7 +314,7 @@ class Lifts:
         if (attempt := self._attempt) is None:
             return Verdict.CLEAR
         if self._inherited and (attempt.stage is not Stage.UPSET or self.is_done(self._inherited, state)):
-            is_open = attempt.stage is Stage.UNDER_WAY or (drop and attempt.stage is Stage.FAILED)
+            is_open = attempt.stage is Stage.UNDER_WAY or (bool(drop) and attempt.stage is Stage.FAILED)
             self._inherited = self._inherited if is_open else None
         lift = aim if isinstance(aim, Lift) else self._inherited
         is_the_aim = isinstance(aim, Lift) and aim.id == attempt.lift
