@@ -26,7 +26,7 @@ RING = {"induct-0": 0j, "eject-0": 4.3 + 0j, "eject-1": 7 + 2.5j, "induct-1": 4.
 
 def start_hall(site):
     with site.editing("site") as config:
-        config["handling_s"] = 2.0
+        config["handling_s"], config["equipment"] = 2.0, {**config.get("equipment", {}), "steers_round": True}
         config["induct"] |= {"queue": PARCELS, "give_up_s": 60.0}
         at = {name: RING[node["at"]] for name, node in config["nodes"].items() if "at" in node}
     vehicles, first_port = [f"agv-{number}" for number in range(ROBOTS)], own_address()[1]

@@ -257,6 +257,9 @@ def test_one_cut_link_does_not_let_a_robot_overrule_the_chutes_sensor(reported_a
     site = FakeSite(6)
     chute = site.hardware[EJECT]
     chute.result, chute.lacks = lambda _: Transfer.IN_DOUBT, lambda _, **__: True
+    reporter = site.nodes[0]._drop_reporter  # it heeds only the ledger, and not the chute's own answer
+    forget = reporter.on_receipt_committed
+    reporter.on_receipt_committed = lambda task: site.counts["receipt_unmatched"] and forget(task)
 
     def fate(point):
         if site.delivered and reported_at == HOME and (point.node, point.to) == (0, EJECT):
