@@ -15,6 +15,7 @@ from skerry_testbed.fuzz.bundle_cases import with_bundles
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.counting_chutes import with_counting_chutes
+from skerry_testbed.fuzz.deck_cases import with_deck_cases
 from skerry_testbed.fuzz.distant_cases import with_distant_cases
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
@@ -83,6 +84,7 @@ def fuzz(
     Those from 1,000,000,000 on have stands that a person tends, and one is run for every four.
     Those from 1,050,000,000 on have a person who swaps parcels, and one is run for every eight.
     Those from 1,100,000,000 on break drops at chutes that only count, and one is run for every sixteen.
+    Those from 1,200,000,000 on have parcels that fall, stick or come in twos, and one is run for every four.
     Those from 2,000,000,000 on give most kinds several load positions, and one is run for every two.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
@@ -103,6 +105,7 @@ def fuzz(
         chosen_seeds = with_stands(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_slips(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_counting_chutes(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_deck_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_bundles(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)

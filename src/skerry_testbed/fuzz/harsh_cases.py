@@ -20,6 +20,7 @@ from 800,000,000   controllers, orderly restarts and single cut links (see `upke
 from 900,000,000   slow robots and distant chutes (see `distant_cases`)
 from 1,000,000,000 stands that a person tends (see `stand_cases`)
 from 1,100,000,000 chutes that only count, and drops that break (see `counting_chutes`)
+from 1,200,000,000 parcels that fall, stick or come two at once (see `deck_cases`)
 """
 
 import dataclasses
@@ -31,6 +32,7 @@ from msgspec.structs import replace
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, for_the_belts
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
 from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, draw_counting_case
+from skerry_testbed.fuzz.deck_cases import DECK_SEEDS
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, draw_distant_case
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacuation_case
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
@@ -87,6 +89,8 @@ def draw_any_case(seed: int) -> Case:
     if seed in DISTANT_SEEDS:
         return draw_distant_case(seed)
     case = draw_case(seed)
+    if seed in DECK_SEEDS:
+        return dataclasses.replace(case, slow_transfers=True)
     if seed in UPKEEP_SEEDS:
         return for_the_upkeep(case, rng)
     if seed in BELT_SEEDS:

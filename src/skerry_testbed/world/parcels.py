@@ -54,6 +54,12 @@ class Parcels:
     def aboard(self, robot: NodeId) -> list[Label]:
         return [label for (_, label), count in self._decks[robot].items() if count > 0]
 
+    def on(self, robot: NodeId, position: int) -> list[Label]:
+        return [label for (at, label), count in self._decks[robot].items() if count > 0 and at == position]
+
+    def position_of(self, robot: NodeId, label: Label) -> int:
+        return next(at for at, one in self._decks[robot] if one == label)
+
     def bound_for(self, robot: NodeId, eject: NodeId | None) -> Label | None:
         """The parcel aboard whose label names this chute, or else any."""
         return next((label for label in self.aboard(robot) if label.eject == eject), self.deck(robot))

@@ -109,6 +109,7 @@ class Unloaded(_Fact, frozen=True):
     into_full: bool = False
     meant: str = ""  # the task for which the drop was ordered, if that is another
     position: int = 0
+    fell: bool = False  # onto the floor, and by no lift; it counts as `rejected`
 
 
 class FaultChange(_Fact, frozen=True):

@@ -73,6 +73,8 @@ class Physics:
         """Asked as each lift ends."""
         self.wrong_position: Callable[[NodeId, Lift], int | None] = lambda robot, lift: None
         """Asked as each drop ends: the position that it empties by mistake, if it does."""
+        self.sticks: Callable[[NodeId, Lift, Label], bool] = lambda robot, lift, label: False
+        """Asked as each drop ends: whether the parcel stays on, although the vehicle has finished."""
         self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
         """How often each robot has crashed, paused or run flat."""
@@ -155,6 +157,11 @@ class Physics:
         else:
             ends_s = (until_s for until_s in self._served[station].values() if until_s > now)
             self.wake(robot, min(now + _BLOCKED_S, *ends_s, math.inf))
+
+    def let_fall(self, robot: NodeId, label: Label, now: float) -> None:
+        position = self.parcels.position_of(robot, label)
+        self._decide(facts.Unloaded(now, label, robot, label.eject, True, position=position, fell=True))
+        self.wake(robot, now)
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
@@ -299,7 +306,7 @@ class Physics:
             self.lifts.on_gate_closed(fact)
         elif not isinstance(fact, facts.Towed | facts.ChuteChanged | facts.Missed):
             is_new = self.parcels.apply(fact)
-            if is_new and isinstance(fact, facts.Loaded | facts.Unloaded):
+            if is_new and isinstance(fact, facts.Loaded | facts.Unloaded) and not _has_fallen(fact):
                 self.lifts.on_made(fact.robot)
 
     def _decide(self, fact: Fact) -> None:
@@ -333,9 +340,14 @@ class Physics:
 
     def _end_drop(self, robot: NodeId, lift: Lift, station: NodeId, now: float) -> None:
         position = lift.position if (wrong := self.wrong_position(robot, lift)) is None else wrong
-        if (label := self.parcels.deck(robot, position)) is None:
-            self.lifts.on_made(robot)
-            return
+        for label in self.parcels.on(robot, position):
+            if not self.sticks(robot, lift, label):
+                self._unload(robot, lift, label, position, station, now)
+        self.lifts.on_made(robot)
+
+    def _unload(
+        self, robot: NodeId, lift: Lift, label: Label, position: int, station: NodeId, now: float
+    ) -> None:
         rejected = lift.station == "reject"
         charge = self.state(robot, now).charge if rejected else 1.0
         into_full = not rejected and station in self.full_chutes
@@ -357,6 +369,8 @@ class Physics:
                 self._decide(facts.Missed(now, meant, robot, got_another=True))
             token = self.lifts.tokens.get((meant, robot), "")
             self._decide(facts.Loaded(now, label, robot, token, now - began.t, began.lift.position))
+            if second := self.picks.second(station):
+                self._decide(facts.Loaded(now, second, robot, "", now - began.t, began.lift.position))
             return
         if label and mishap == "knocks_off":
             self._decide(facts.Diverted(now, label, knocked_off=True))
@@ -530,3 +544,7 @@ class Physics:
         if at_s < self._due_s[robot]:
             self._due_s[robot] = at_s
             self._timers.push(at_s, robot)
+
+
+def _has_fallen(fact: Fact) -> bool:
+    return isinstance(fact, facts.Unloaded) and fact.fell

@@ -45,6 +45,8 @@ class Picks:
         """The parcels for which a belt is open, if it has a controller that lags behind its station."""
         self.mishap: Callable[[], Mishap | None] = lambda: None
         """Asked as each pick at a stand ends."""
+        self.comes_along: Callable[[Label], bool] = lambda label: False
+        """Asked of the next parcel as each good pick at a belt ends."""
         self.senses_load: Callable[[NodeId], bool] = lambda robot: True
 
     def keep_in_hand(self, induct: NodeId, barcode: str, until_s: float) -> None:
@@ -53,6 +55,11 @@ class Picks:
 
     def is_in_hand(self, induct: NodeId, task: str, now: float) -> bool:
         return now < self._put_down_at.get((induct, barcode_of(task)), now)
+
+    def second(self, induct: NodeId) -> Label | None:
+        """The parcel that a pick has dragged along, once its own has left the belt."""
+        head = next(iter(self._parcels.belts[induct].values()), None)
+        return head if head and induct not in self.stands and self.comes_along(head) else None
 
     def found(self, induct: NodeId, robot: NodeId, meant: str) -> Label | None:
         """What this robot's pick takes from the station now, if it was ordered for the task `meant`."""

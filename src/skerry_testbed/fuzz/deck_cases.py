@@ -1,0 +1,97 @@
+"""The seeds in which parcels fall off a deck, stay on it through a drop, or come onto it two at once.
+
+They have the faults of `transfer_nemesis` too. Either every vehicle has a load sensor, or every station has a
+gate's sensor, since a site with neither has said that it trusts its vehicles. A parcel falls in a running
+drop only at a chute with a sensor: at any other, that looks just like its delivery.
+
+A parcel that is struck can't be delivered as promised, so `is_owed` judges it. All others are judged as ever.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Label
+from skerry.transfer.hardware import Lift
+from skerry_testbed.checker import Violation
+from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.failpoints import Port
+from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.hardware import Sensors
+
+DECK_SEEDS = range(1_200_000_000, 1_300_000_000)
+
+_OWED = ("no outcome", "lost", "not final", "twice", "misnamed")
+
+
+def with_deck_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
+    """These seeds, and one of this kind for every fourth plain one."""
+    chosen = (seed for seed in plain if seed % 4 == 0 and 0 <= seed < len(DECK_SEEDS))
+    return [*seeds, *(DECK_SEEDS[seed // 4] for seed in chosen)]
+
+
+class DeckNemesis(TransferNemesis):
+    def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
+        super().attach(simulation, bound)
+        self.struck: set[str] = set()
+        self._seconds: set[str] = set()  # the parcels that came on with another
+        self._share = self._rng.choice((0.05, 0.15, 0.3))
+        simulation.physics.sticks = self._sticks
+        simulation.physics.picks.comes_along = self._comes_along
+        for _ in range(self._rng.choice((0, 2, 8))):
+            at_ms = self._rng.randrange(ms_of(simulation.fleet_setup.scenario.duration_s))
+            simulation.timeline.after(at_ms, self._shake_a_carrier)
+
+    def sensors(self, node: NodeId) -> Sensors:
+        sensors = super().sensors(node)
+        return sensors._replace(gate=True) if self._with_sensors < 1 else sensors
+
+    def is_owed(self, violation: Violation) -> bool:
+        """A struck parcel's task still ends, once and for all, and reads `delivered` only if it was.
+        It goes down a wrong chute only if it lay on top of another."""
+        if violation.task not in self.struck:
+            return True
+        if violation.clause == "wrong chute":
+            return violation.task not in self._seconds
+        return violation.clause in _OWED or "read as delivered" in str(violation)
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        if port == "Begun" and self._is_time_to_strike():
+            handling_ms = ms_of(self._simulation.fleet_setup.scenario.fleet.handling_s)
+            self._simulation.timeline.after(self._rng.randint(1, 1 + handling_ms), partial(self._shake, node))
+        super().touch(node, port)
+
+    def _is_time_to_strike(self) -> bool:
+        return self.loses_parcels and self._rng.random() < self._share
+
+    def _shake_a_carrier(self) -> None:
+        if carriers := self._simulation.physics.carriers():
+            self._shake(self._rng.choice(carriers))
+
+    def _shake(self, robot: NodeId) -> None:
+        physics, sensors = self._simulation.physics, self._simulation.fleet.hardware.world.sensors
+        began = physics.lifts.under_way.get(robot)
+        station = began and physics.fleet_setup.floor.station_at(began.lift.cell)
+        if station and kind_of(station) is Kind.EJECT and not sensors[station].gate:
+            return
+        if aboard := physics.parcels.aboard(robot):
+            self._strike(label := self._rng.choice(aboard), "fell off" + " in a lift" * bool(began))
+            physics.let_fall(robot, label, self._simulation.timeline.now)
+
+    def _sticks(self, robot: NodeId, lift: Lift, label: Label) -> bool:
+        """No sensor watches a reject lane, so there a vehicle with none has to be believed."""
+        if sticks := (lift.delivers or self._has_load_sensor(robot)) and self._is_time_to_strike():
+            self._strike(label, "stayed on its deck")
+        return sticks
+
+    def _comes_along(self, label: Label) -> bool:
+        if comes := self._is_time_to_strike():
+            self._strike(label, "came on with another")
+            self._seconds.add(label.task)
+        return comes
+
+    def _strike(self, label: Label, how: str) -> None:
+        self.struck.add(label.task)
+        self.counts[f"deck: a parcel {how}"] += 1
