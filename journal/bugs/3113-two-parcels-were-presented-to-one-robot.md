@@ -16,6 +16,7 @@ In both test worlds a pick now gets the parcel that was presented first.
 
 ## Test
 `test_a_robot_whose_order_was_lost_is_presented_no_second_parcel` in `tests/runtime/test_transfers.py`. The stories that gave a robot a second parcel at the same belt now give it one at another belt.
+The harsher pick alone was not enough for the fuzzer, which found nothing in 84 seeds without the fix. Its `LOST_ORDER_SEEDS` found the bug in 3 of 13.
 
 ## Cost
 That robot gets nothing else at that belt until the doubt ends, and if it has claimed another parcel there, it waits up to two minutes before it looks elsewhere. A vehicle that ignores its picks is named by its station within 30 s, but says `lifts_untold` itself only at its third parcel.

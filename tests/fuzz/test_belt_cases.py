@@ -3,11 +3,12 @@
 import pytest
 
 from skerry.auction import STRATEGY
+from skerry.induct.loading.pairing import Pairing
 from skerry.model.ports import Sight
 from skerry.transfer import InterlockedBelt
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry_testbed.fuzz import run_trial
-from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, with_belt_cases
+from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, with_belt_cases, with_lost_orders
 
 
 def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
@@ -49,3 +50,25 @@ def test_they_catch(plant):
         if is_caught and not run_trial(seed, STRATEGY).failures:
             return
     pytest.fail("no seed fails with the bug and passes without it")
+
+
+@pytest.mark.full
+def test_the_seeds_that_lose_orders_catch_a_second_loading_of_one_robot():
+    """Bug 3113."""
+    loading_of = Pairing._loading_of
+
+    def only_a_new_one(pairing, robot):
+        return loading if (loading := loading_of(pairing, robot)) and loading.lasted_s < 4 else None
+
+    def clauses(seed):
+        trial = run_trial(seed, STRATEGY, site_changes=True, late_copies=True)
+        return {failure.clause for failure in trial.failures}
+
+    for seed in with_lost_orders([], range(400)):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Pairing, "_loading_of", only_a_new_one)
+            is_caught = {"mistaken", "untrue"} <= clauses(seed)
+        if is_caught:
+            assert not clauses(seed)
+            return
+    pytest.fail("no seed shows a false outcome")

@@ -10,7 +10,7 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
-from skerry_testbed.fuzz.belt_cases import with_belt_cases
+from skerry_testbed.fuzz.belt_cases import with_belt_cases, with_lost_orders
 from skerry_testbed.fuzz.bundle_cases import with_bundles
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
@@ -71,6 +71,7 @@ def fuzz(
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     The ten million from 140,000,000 have late parcels and lost belt files, and one is run for every four.
+    Of those, the last million lose orders to pick instead, and one is run for every sixteen.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     From 350,000,000 on, their plans also change the radio's key.
@@ -98,6 +99,7 @@ def fuzz(
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_belt_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_lost_orders(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_upkeep_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_distant_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_stands(chosen_seeds, range(first, first + seeds))

@@ -26,6 +26,7 @@ from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
 
 BELT_SEEDS = range(140_000_000, 150_000_000)
+LOST_ORDER_SEEDS = BELT_SEEDS[9_000_000:]
 
 
 def with_belt_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
@@ -33,8 +34,15 @@ def with_belt_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
     return [*seeds, *(BELT_SEEDS[seed] for seed in plain if seed % 4 == 3 and 0 <= seed < len(BELT_SEEDS))]
 
 
+def with_lost_orders(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
+    """These seeds, and one of `LOST_ORDER_SEEDS` for every sixteenth plain one."""
+    chosen = (seed for seed in plain if seed % 16 == 11 and 0 <= seed < len(LOST_ORDER_SEEDS))
+    return [*seeds, *(LOST_ORDER_SEEDS[seed - 11] for seed in chosen)]
+
+
 def for_the_belts(case: Case, rng: Random) -> Case:
-    stations = replace(case.scenario.stations, belt="fifo" if rng.random() < 0.4 else "any")
+    is_fifo = rng.random() < 0.4 and case.scenario.seed not in LOST_ORDER_SEEDS
+    stations = replace(case.scenario.stations, belt="fifo" if is_fifo else "any")
     return dataclasses.replace(case, scenario=replace(case.scenario, stations=stations), slow_transfers=True)
 
 
@@ -89,3 +97,26 @@ class BeltNemesis(TransferNemesis):
         self.counts["a parcel never came"] += 1
         simulation.writer.write(events.Note(label.induct, "never_comes", {"task": label.task}))
         return None
+
+
+class LostOrderNemesis(TransferNemesis):
+    """It often cuts a vehicle's dock link at the first order to pick, for so long that its hold lapses.
+    The belt then presents a parcel to a vehicle that is free to take another."""
+
+    def __init__(self, rng: Random) -> None:
+        super().__init__(rng)
+        self._ordered: set[str] = set()
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        if port == "Go" and kind_of(node) is Kind.INDUCT:
+            self._on_order(node, self._partners[node])
+        super().touch(node, port)
+
+    def _on_order(self, induct: NodeId, robot: NodeId) -> None:
+        simulation, rng = self._simulation, self._rng
+        new = set(simulation.physics.lifts.open_to(robot, induct)) - self._ordered
+        self._ordered |= new
+        is_in_time = simulation.timeline.now < simulation.fleet_setup.scenario.duration_s
+        if new and is_in_time and rng.random() < 0.4:
+            self.counts["an order to pick was lost"] += 1
+            self._begin("signals_lost", robot, rng.uniform(3, 10))

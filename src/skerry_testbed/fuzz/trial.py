@@ -18,7 +18,7 @@ from skerry_testbed.checker import Evidence, Violation, judge
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
-from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
+from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, LOST_ORDER_SEEDS, BeltNemesis, LostOrderNemesis
 from skerry_testbed.fuzz.bundle_cases import BUNDLE_SEEDS, LEAST_SENSOR_SHARE, lender_of, with_positions
 from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, BrokenDropNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
@@ -49,6 +49,7 @@ from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
 
 _NEMESES: dict[range, type[Nemesis]] = {
+    LOST_ORDER_SEEDS: LostOrderNemesis,  # those lie among the next
     BELT_SEEDS: BeltNemesis,
     UPKEEP_SEEDS: UpkeepNemesis,
     DISTANT_SEEDS: ArrivalNemesis,
