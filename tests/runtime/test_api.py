@@ -165,7 +165,7 @@ def outcomes_across_a_lost_disk(site):
         cursor = next(line for line in stream.iter_lines() if line.startswith("id: ")).removeprefix("id: ")
     submit_and_cancel(site, "unseen")
     site.kill("induct-0")
-    assert site.insist("GET", "/v1/tasks/unseen", "induct-1").json()["state"] == "cancelled"
+    assert site.insist("GET", "/v1/tasks/unseen?induct=induct-0", "induct-1").json()["state"] == "cancelled"
     for file in (site.folder / "state").glob("induct-0.db*"):
         file.unlink()
     site.start("induct-0")
@@ -192,9 +192,9 @@ def two_lost_disks(site):
 
 
 def three_lost_disks(site):
-    """The two stations that have parcels on their belts can tell."""
+    """Even induct-2 can tell, which has no parcel on its belt, and of which no keeper knows anything."""
     lose_disks(site, "induct-0", "induct-1", "induct-2")
-    for name in ("induct-0", "induct-1"):
+    for name in ("induct-0", "induct-1", "induct-2"):
         eventually(lambda name=name: site.ask("GET", "/v1/station", name).json()["phase"] == "lost")
         assert_problem(site.ask("GET", "/v1/tasks/unheard-of", name), 503, "may be missing")
         assert site.insist_stamped("POST", "/v1/station/accept-loss", name).is_success
@@ -202,18 +202,20 @@ def three_lost_disks(site):
 
 
 def a_station_that_never_returns(site):
-    assert site.submit("orphan", at="induct-2").status_code == 201
+    orphan = {"id": "orphan", "eject": "eject-0"}  # after the loss, a submission needs a stamp for a while
+    assert site.insist_stamped("POST", "/v1/tasks", "induct-2", json=orphan).status_code == 201
+    assert_problem(site.insist("GET", "/v1/tasks/orphan"), 404)  # it is another station's task (bug 4011)
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409)
     refused = skerry("retire", "induct-2", "--site", site.folder)
     assert refused.returncode == 1 and "its API answers" in refused.stderr
     site.kill("induct-2")
     for mirror in ("induct-0", "induct-1"):
-        task = site.insist("GET", "/v1/tasks/orphan", mirror).json()
+        task = site.insist("GET", "/v1/tasks/orphan?induct=induct-2", mirror).json()
         assert (task["induct"], task["state"]) == ("induct-2", "waiting")
     assert_problem(site.insist_stamped("POST", "/v1/nodes/induct-2/retire"), 409, "--accept-loss")
     eventually(lambda: site.insist_stamped("POST", "/v1/nodes/induct-2/retire?accept_loss=true").is_success)
     assert skerry("retire", "induct-2", "--site", site.folder).returncode == 0
-    site.await_state("orphan", "undeliverable")
+    site.await_state("orphan?induct=induct-2", "undeliverable")
     assert [task for _, task in outcomes(site, induct="induct-2")] == ["orphan"]
     told = skerry("status", "orphan", "--json", "--site", site.folder)
     assert json.loads(told.stdout)["state"] == "undeliverable"
