@@ -30,7 +30,6 @@ class Sensors(NamedTuple):
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
     tracks: bool = False  # a belt's controller knows where each parcel is, and can withdraw it
-    is_a_reader: bool = False  # a vehicle's robot has been told that `load_name` is the barcode
 
     def show(self, parcel: Label | None) -> Sensed:
         """Of a load position that has this parcel."""
@@ -57,7 +56,7 @@ def sensors_with_stands(fleet_setup: FleetSetup) -> dict[NodeId, Sensors]:
     rng = fleet_setup.scenario.rng("vehicles' sensors")
     for robot in fleet_setup.robots:
         load, reads = rng.random() < spec.load_sensor_share, rng.random() < spec.reader_share
-        sensors[robot] = Sensors(load, load_name=reads, is_a_reader=load and reads, label=False)
+        sensors[robot] = Sensors(load, load_name=reads, label=False)
     return sensors
 
 
@@ -130,6 +129,7 @@ class Hardware:
         blind = (one for one in setup.inducts if setup.equipment.is_fifo and self.sensors[one].see_no_parcel)
         self.stands = list(setup.inducts if setup.scenario.stand else blind)
         self._physics = physics
+        self._declares_readers = bool(setup.scenario.stand)  # elsewhere a load's name proves nothing
         physics.picks.stands, physics.picks.mishap = self.stands, mishaps_of(setup.scenario)
         physics.picks.withdraws = lambda induct: self.sensors[induct].tracks
         physics.picks.senses_load = lambda robot: self.sensors[robot].load
@@ -193,7 +193,9 @@ class Hardware:
             load_id=sensed[0].load_id,
             last_lift=physics.lifts.latest(robot),
             finished_picks=None if sensors.load else physics.lifts.finished_picks(robot),
-            barcode_chars=BARCODE_CHARS if sensors.is_a_reader else 0,
+            barcode_chars=BARCODE_CHARS
+            if self._declares_readers and sensors.load and sensors.load_name
+            else 0,
             label=sensed[0].label,
             to_go_m=state.to_go_m if is_routed else None,
             to_go_s=state.to_go_s if is_routed else None,
