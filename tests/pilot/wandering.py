@@ -1,5 +1,9 @@
-"""Pilots whose navigators are as bad as can be: they wander, turn round, change their minds and restart."""
+"""Pilots whose navigators are as bad as can be: they wander, turn round, change their minds and restart.
 
+People stop their vehicles anywhere, and push some of those elsewhere.
+"""
+
+from cmath import phase
 from contextlib import suppress
 from random import Random
 
@@ -40,10 +44,11 @@ def drawn(seed, *, on_tracks):
 
 
 class Wanderers:
-    def __init__(self, fleet):
+    def __init__(self, fleet, *, has_people=False):
+        self.has_people = has_people
         self.fleet, self.rng, self.floor = fleet, Random(0), fleet.setup.floor
         self.lanes = layout_of(self.floor, fleet.setup.equipment).lanes
-        self.blocks = []
+        self.blocks, self.people, self.held_until = [], Random(1), {}
 
     def run(self, seconds):
         """Gives the contacts so far."""
@@ -52,6 +57,7 @@ class Wanderers:
             for robot in fleet.robots:
                 if self.rng.random() < 0.002:
                     robot.restart()
+                self._meddle_with(robot.number)
                 pilot = robot.pilot
                 if pilot.sight or pilot.stop_cell == pilot.goal or self.rng.random() < 0.05:
                     fleet.follow(robot.number, self._walk(pilot.stop_cell, pilot.sight), fleet.now)
@@ -60,6 +66,26 @@ class Wanderers:
             fleet.advance((half + 1) / 2)
         self.blocks.append(fleet.bodies.poses.take(fleet.now))
         return find_contacts(self.blocks)
+
+    def _meddle_with(self, number):
+        bodies, rng, now = self.fleet.bodies, self.people, self.fleet.now
+        if number not in self.held_until:
+            if self.has_people and rng.random() < 0.003:
+                self.held_until[number] = now + rng.choice((1, 3, 10, 30))
+                bodies.hold(number, True, now)
+        elif now >= self.held_until[number]:
+            del self.held_until[number]
+            bodies.hold(number, False, now)
+        elif now < self.held_until[number] - 1 and rng.random() < 0.1:
+            cell = bodies.cell(number, now)
+            for _ in range(rng.randint(0, 3)):
+                cell = rng.choice(self._around(cell))
+            here, onward = (bodies.middles.point(one) for one in (cell, rng.choice(self._around(cell))))
+            run = complex(onward.x_m - here.x_m, onward.y_m - here.y_m)
+            bodies.push(number, cell, run * rng.choice((0, rng.uniform(0, 0.5))), phase(run), now)
+
+    def _around(self, cell):
+        return self.floor.ways_out(cell) or [cell]
 
     def _walk(self, cell, sight):
         ground, cells = self.floor.ground, [cell]

@@ -102,6 +102,7 @@ def driving_alone(tables=""):
 @pytest.mark.parametrize("kind", ["crash", "pause"])
 def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
     simulation, vehicle = driving_alone()
+    simulation.physics.stopping_share = 0.0 if kind == "crash" else 1.0
     simulation.start()
     while vehicle().speed < 1.5 or len(vehicle().base) < 4 or vehicle().orders_under_way:
         assert simulation.timeline.now < 30
@@ -113,6 +114,22 @@ def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
     assert vehicle().has_somewhere_to_go()
     simulation.run_until(simulation.timeline.now + 1.05)
     assert vehicle().orders_under_way or not vehicle().has_somewhere_to_go()
+    simulation.run_until(120)
+    assert simulation.writer.history().of(events.Drop)
+
+
+def test_a_vehicle_that_its_robots_crash_stops_between_two_cells_goes_on_after_the_restart():
+    simulation, vehicle = driving_alone()
+    simulation.physics.stopping_share = 1.0
+    simulation.start()
+    while vehicle().speed < 1.5:
+        assert simulation.timeline.now < 30
+        simulation.run_until(simulation.timeline.now + 0.05)
+    place = vehicle().x, vehicle().y
+    simulation.inject(FaultSpec(kind="crash", for_s=15), [0])
+    simulation.run_until(simulation.timeline.now + 14)
+    assert dist((vehicle().x, vehicle().y), place) < 0.7
+    assert simulation.physics.fleet.stands_on(0, simulation.timeline.now) is None
     simulation.run_until(120)
     assert simulation.writer.history().of(events.Drop)
 

@@ -29,8 +29,9 @@ def line(start, end):
 
 class ScannerFloor:
     def __init__(self, *places, seed=0, accel_m_s2=2.0, turn_s=0.5, **scanner):
-        """All vehicles face north."""
+        """All vehicles face north, and fill their square unless the data sheet lets them be smaller."""
         cells, speeds = [at(*place).cell for place in places], [1.5] * len(places)
+        scanner.setdefault("least_body_m", scanner.get("body_m", Scanner().body_m))
         body = {"accel_m_s2": accel_m_s2, "turn_s": turn_s}
         self.fleet = ScannerFleet(OPEN, cells, speeds, Scanner(**scanner), **body, rng=Random(seed))
         self.now, self.blocks = 0.0, []

@@ -1,10 +1,10 @@
 """The speeds at which vehicles that have only a scanner can't touch. They follow from the vehicles' data.
 
-A vehicle is a square of side 2h. Its *path* is the band that its body sweeps. Its *field* is a strip ahead
-that is s wider on each side, and f longer than its stopping distance. At a speed u, with the response time r
-and the braking b, that distance is D(u) = u r + u^2 / 2b. Once a body is in the field, the vehicle stands
-within T = r + v / b, where v is the fleet's top speed. It may still speed up during its response time, at the
-rate g. That takes at most L(u) = g r (r / 2 + u / b) of the margin f.
+A vehicle is a rectangle whose sides are between 2k and 2h. Its *path* is the band that its body sweeps. Its
+*field* is a strip ahead that is s wider than its body on each side, and f longer than its stopping distance.
+At a speed u, with the response time r and the braking b, that distance is D(u) = u r + u^2 / 2b. Once a body
+is in the field, the vehicle stands within T = r + v / b, where v is the fleet's top speed. It may still speed
+up during its response time, at the rate g. That takes at most L(u) = g r (r / 2 + u / b) of the margin f.
 
 So one vehicle may have to give the other the time T to stop, and then stop itself. At a speed u it covers
 u T + D(u) in doing so. Call the speed at which that is m the *speed within* m.
@@ -14,9 +14,9 @@ to the speed within that. **Head on** at one limit u, the later of the two to se
 f - L(u) short of it, and the other covers at most D(u) meanwhile. So D(u) + L(u) = f.
 
 **Across a lane,** at an angle a between the two headings. Let x be the distance from the creeper's middle to
-the point where the middles' lines cross. Its two front corners are then x sin a - h (sin a +- cos a) from the
-lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself, but
-for a drift that the margins s and `Scanner.turn_margin_m` cover.
+the point where the middles' lines cross. If both have sides of 2h, its two front corners are then
+x sin a - h (sin a +- cos a) from the lane's line. A contact begins with one vehicle's front edge, since a
+side only slides along itself, but for a drift that the margins s and `Scanner.turn_margin_m` cover.
 
 1. The creep begins where the nearer corner enters the lane's field, which is h + s from the lane's line.
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
@@ -32,6 +32,8 @@ for a drift that the margins s and `Scanner.turn_margin_m` cover.
    margin f covers some of that, and the creep goes on for the rest.
 5. Each vehicle is up to e from where it believes that it is, so the creep is 2e / sin a longer at each end.
    Errors change no speed, since a scanner sees the bodies where they are.
+6. Smaller bodies meet later, and neither vehicle knows the other's size. So the creep begins where it must
+   for the largest, and ends where it may for the sizes that need it for longest.
 
 The other vehicle's speed is anything up to v, so all this holds between two that creep as well. It assumes
 that both drive straight from the start of the creep to the crossing.
@@ -88,6 +90,11 @@ class SafeSpeeds:
         sheet = self.scanner
         if sheet.order_s[0] > sheet.order_s[1]:
             raise BadInput("scanner.order_s: expected [soonest, latest]")
+        if not 2 * sheet.position_error_m < sheet.smallest_m <= sheet.body_m:
+            raise BadInput(
+                "scanner.least_body_m: expected at most body_m, and more than twice position_error_m, since "
+                "a creep would otherwise have to go on beyond its crossing"
+            )
         if sheet.front_m <= (least_m := (sheet.sweep_m + sheet.turn_margin_m) / _USED):
             raise BadInput(
                 f"scanner.front_m: expected more than {least_m:.3f}, since a vehicle could not turn on the "
@@ -183,11 +190,13 @@ class SafeSpeeds:
         after_s = max(self.stop_s - seen_s, scanner.response_s)
         limit_m_s = self._covering(scanner.side_m / across, after_s=after_s)
         from_m = (half_m * (1 + across + abs(along)) + scanner.side_m + error_m) / across
-        to_m = (half_m * (1 + across + along) - error_m) / across
+        least_m = scanner.smallest_m / 2
+        corner_m = least_m * across + min(least_m * along, half_m * along) - error_m
+        to_m = (least_m + corner_m) / across
         if (against := -along) > 0:
             limit_m_s = min(limit_m_s, self.against_a_lane_m_s / against)
             left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self.stop_s
-            to_m -= max(0.0, scanner.body_m / across - left_m / against)
+            to_m = min(to_m, (corner_m - half_m) / across + left_m / against)
         return Creep(from_m, to_m, limit_m_s)
 
     @property

@@ -75,7 +75,16 @@ def with_scanners(case: Case, rng: Random) -> Case:
 
 
 def with_a_data_sheet(scenario: Scenario, rng: Random, grid_m: float | None = None) -> Scenario:
-    """One that is accepted at a low top speed, on tracks or on a grid of such cells."""
+    """One that is accepted at a low top speed, on tracks or on a grid of such cells. Half of the fleets have
+    bodies that don't fill their square."""
+    scenario = _with_full_squares(scenario, rng, grid_m)
+    sheet = scenario.scanner
+    assert sheet
+    share = scenario.rng("sizes").choice((1, 1, 1, 0.85, 0.5, 0.3))
+    return replace(scenario, scanner=replace(sheet, least_body_m=share * sheet.body_m))
+
+
+def _with_full_squares(scenario: Scenario, rng: Random, grid_m: float | None) -> Scenario:
     usual = Scanner(warning_field=rng.random() < 0.7)
     if rng.random() < 0.5:
         return replace(scenario, scanner=usual)

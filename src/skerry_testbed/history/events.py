@@ -419,6 +419,8 @@ class Poses(Event):
     body_m: float  # the side of each square
     rows: bytes
     protective_stops: list[NodeId]  # a robot for each that began in this time
+    # In the first block, the length and width of each robot's body. Any other body fills its square.
+    sizes_m: tuple[tuple[float, float], ...] = ()
 
 
 class Tow(Event):

@@ -39,6 +39,8 @@ class PoseLog:
         self.numbers = array("d")
         """Those of each row, in the order of `COLUMNS`."""
         self.protective_stops: list[NodeId] = []
+        self.sizes_m: list[tuple[float, float]] = []
+        """As in `Poses`, until the first block has been taken."""
         self._body_m = body_m
         self._since_s = 0.0
 
@@ -47,11 +49,12 @@ class PoseLog:
         rows = np.array(self.numbers).view(ROW)
         rows["t"] -= self._since_s  # a reader shifts the time of each block to count from the run's start
         data = rows.view(np.uint8).reshape(-1, ROW.itemsize).T.tobytes()
+        stops, sizes_m = self.protective_stops, tuple(self.sizes_m)
         block = Poses(
-            now - self._since_s, self._body_m, zlib.compress(data, 1), self.protective_stops, t=self._since_s
+            now - self._since_s, self._body_m, zlib.compress(data, 1), stops, sizes_m, t=self._since_s
         )
         del self.numbers[:]
-        self.protective_stops, self._since_s = [], now
+        self.protective_stops, self.sizes_m, self._since_s = [], [], now
         return block
 
 

@@ -104,13 +104,13 @@ class _Robot:
 class PilotedFleet:
     def __init__(self, setup: FleetSetup, air: Air) -> None:
         scenario, equipment, floor = setup.scenario, setup.equipment, setup.floor
-        assert scenario.scanner
+        assert equipment.scanner
         self.setup, self.air, self.rng, self.now = setup, air, scenario.rng("pilots"), 0.0
         self.bodies = ScannerFleet(
             floor,
             setup.start_cells,
             setup.speeds_m_s,
-            scenario.scanner,
+            equipment.scanner,
             accel_m_s2=equipment.accel_m_s2,
             turn_s=equipment.turn_s,
             rng=scenario.rng("vehicles"),

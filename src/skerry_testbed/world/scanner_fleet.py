@@ -65,6 +65,8 @@ class ScannerFleet:
             Member(robot, top, build, rng, self.middles, self.log, self.poses)
             for robot, top in enumerate(speeds_m_s)
         ]
+        if scanner.smallest_m < scanner.body_m:
+            self.poses.sizes_m = [(2 * one.half_length, 2 * one.half_width) for one in self.vehicles]
         for robot, cell in enumerate(cells):
             self.put_back(robot, cell, 0.0)
 
@@ -308,7 +310,7 @@ class ScannerFleet:
     # Bodies that come and go.
 
     def _square_on(self, cell: Cell, number: int) -> Square:
-        square, middle = Square(number), self.middles.point(cell)
+        square, middle = Square(number, self._scanner.body_m, self._scanner.body_m), self.middles.point(cell)
         square.x, square.y, square.level = middle.x_m, middle.y_m, self.middles.level(cell)
         square.face(self.middles.heading(cell))
         return square

@@ -1,7 +1,8 @@
 """The physics of a floor whose vehicles have only scanners. `ScannerFleet` moves them.
 
-A vehicle finds no way by itself, and drives only what its robot has released. It doesn't notice that its
-robot has crashed or paused, and so drives out its base. One that runs flat brakes to a stop where it is.
+A vehicle finds no way by itself, and drives only what its robot has released. If its robot pauses, it drives
+out its base. If its robot crashes, it does that or brakes to a stop where it is, as a last will or a power cut
+has it. One that runs flat always stops where it is.
 """
 
 import math
@@ -22,18 +23,21 @@ from skerry_testbed.world.scanner_fleet import ScannerFleet
 class ScannerPhysics(BayPhysics):
     def __init__(self, fleet_setup: FleetSetup, tell: Callable[[Fact], None]) -> None:
         scenario, equipment = fleet_setup.scenario, fleet_setup.equipment
-        assert scenario.scanner
+        assert scenario.scanner and equipment.scanner
         self.fleet = ScannerFleet(
             fleet_setup.floor,
             fleet_setup.start_cells,
             fleet_setup.speeds_m_s,
-            scenario.scanner,
+            equipment.scanner,
             accel_m_s2=equipment.accel_m_s2,
             turn_s=equipment.turn_s,
             rng=scenario.rng("vehicles"),
         )
         super().__init__(fleet_setup, tell, self.fleet)
         self._order_s, self._rng = scenario.scanner.order_s, scenario.rng("lifts")
+        self.stopping_share = 0.5
+        """Of the crashes of a robot, at which its vehicle stops where it is."""
+        self._crashes = scenario.rng("crashes")
         self._lifts_ordered: dict[NodeId, tuple[str, float]] = {}  # by robot: the id, and when it can begin
 
     def drive(self, robot: NodeId, goal: Cell, now: float) -> None:
@@ -94,6 +98,7 @@ class ScannerPhysics(BayPhysics):
         super()._come_up(robot, now)
 
     def _stop(self, robot: NodeId, now: float) -> None:
-        if robot in self.flat:
+        has_crashed = robot in self.active_faults.suffering("crash")
+        if robot in self.flat or (has_crashed and self._crashes.random() < self.stopping_share):
             self.fleet.cancel(robot, now)
         super()._stop(robot, now)

@@ -5,7 +5,7 @@ from skerry_testbed.world.squares cimport Square, Squares
 cdef double _REAR_M, _WARNING_M, _SPARE_M, _LEAST_M, _LEAST_M_S, _DRIFT, _ROUNDING, _INFINITY, _SLIGHT_BEND_RAD
 
 cdef class Build:
-    cdef readonly double tick_s, response_s, brake, accel, turn_rad, side_m, front_m, error_m
+    cdef readonly double tick_s, response_s, brake, accel, turn_rad, side_m, front_m, error_m, least_m, body_m
     cdef readonly long long reaction_ticks, restart_ticks
     cdef readonly bint warns
 

@@ -42,6 +42,13 @@ class Build:
         """In a tick."""
         self.side_m, self.front_m, self.warns = scanner.side_m, scanner.front_m, scanner.warning_field
         self.error_m = scanner.position_error_m
+        self.least_m, self.body_m = scanner.smallest_m, scanner.body_m
+
+    def draw_side_m(self, rng: Random) -> float:
+        """A body's length or width. The ends of their range do the most harm."""
+        if self.least_m >= self.body_m:
+            return self.body_m
+        return rng.choice((self.least_m, self.body_m, self.body_m, rng.uniform(self.least_m, self.body_m)))
 
     def stopping_m(self, speed: float) -> float:
         return speed * (self.response_s + speed / (2 * self.brake))
@@ -68,7 +75,7 @@ class Edge:
 
 class ScannerVehicle(Square):
     def __init__(self, robot: NodeId, top: float, build: Build, rng: Random) -> None:
-        super().__init__(robot)
+        super().__init__(robot, build.draw_side_m(rng), build.draw_side_m(rng))
         self.top = top
         self.build = build
         self.believed_x = self.believed_y = self.speed = self.driven_m = 0.0
@@ -113,7 +120,10 @@ class ScannerVehicle(Square):
     def extend(self, point: Point) -> None:
         """Adds the next point to its base."""
         self.released += 1
-        if point.facing_rad is not None:
+        x, y = (
+            (self.base[-1].to.x_m, self.base[-1].to.y_m) if self.base else (self.believed_x, self.believed_y)
+        )
+        if point.facing_rad is not None and hypot(point.x_m - x, point.y_m - y) >= _LEAST_M:
             self._add_edge(Point(point.x_m, point.y_m, point.cell, point.limit_m_s, point.in_reverse), -1)
         self._add_edge(point, 0)
 

@@ -244,7 +244,7 @@ class Scenario(_Table, frozen=True):
         """What the nodes are told. The range of the first charges is no part of a data sheet."""
         fleet, stations, spec = self.fleet, self.stations, self.battery
         battery = spec and BatteryModel(**{key: getattr(spec, key) for key in BatteryModel.__struct_fields__})
-        sheet, top_m_s = self.scanner, max(fleet.speed_m_s)
+        sheet, top_m_s = self.data_sheet(), max(fleet.speed_m_s)
         return Equipment(
             accel_m_s2=fleet.accel_m_s2,
             turn_s=fleet.turn_s,
@@ -257,6 +257,11 @@ class Scenario(_Table, frozen=True):
             belt="fifo" if stations.belt == "fifo" else UNSET,
             scanner=ScannerSettings(**asdict(sheet), top_m_s=top_m_s) if sheet else UNSET,
         )
+
+    def data_sheet(self) -> Scanner | None:
+        """A scenario's vehicles fill their square, unless it says how small they may be."""
+        sheet = self.scanner
+        return replace(sheet, least_body_m=sheet.body_m) if sheet and sheet.least_body_m is UNSET else sheet
 
     def rng(self, purpose: str) -> Random:
         """A random stream for each purpose, so that drawing more for one changes no other."""

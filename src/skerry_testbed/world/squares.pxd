@@ -1,18 +1,18 @@
 cimport cython
 
 cdef long long _ROW, _BUCKET_BODIES
-cdef double _FAR_M, _CLEARANCE_M, _HALF_DIAGONAL, _ROUNDING_M, _INFINITY
+cdef double _FAR_M, _HALF_DIAGONAL, _ROUNDING_M, _INFINITY
 
 cdef class Square:
     cdef public long long number, level, bucket
-    cdef public double x, y, heading, cos, sin, stop_x, stop_y
+    cdef public double x, y, heading, cos, sin, stop_x, stop_y, half_length, half_width, radius
     cdef public bint turning
     cdef public list watchers
 
     cpdef face(self, double heading)
 
 cdef class Squares:
-    cdef public double half, radius
+    cdef public double radius
     cdef public Square seen
     cdef double _bucket_m, _margin_m
     cdef long long _size
@@ -36,7 +36,7 @@ cdef class Squares:
     cdef long long _index(self, double metres)
 
 @cython.locals(
-    least=double, most=double, corner_x=double, corner_y=double, from_x=double, from_y=double, to_x=double,
+    least=double, most=double, ahead=double, aside=double, from_x=double, from_y=double, to_x=double,
     to_y=double, crossing=double, _=int,
 )
-cdef double _entry(double x, double y, double cosine, double sine, double width)
+cdef double _entry(Square body, double x, double y, double cosine, double sine, double width)

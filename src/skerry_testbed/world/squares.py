@@ -1,27 +1,31 @@
-"""Square bodies on a floor, and what a scanner sees of them. Lengths are in metres.
+"""Rectangular bodies on a floor, and what a scanner sees of them. Lengths are in metres.
 
 Bodies are kept in a hash table of square buckets, so a question looks only at those nearby.
 """
 
-from math import cos, inf, sin
+from math import cos, hypot, inf, sin
 
 _BUCKET_BODIES = 3  # the side of a bucket
 _ROW = 7919  # a prime, which spreads the rows of buckets over the table
 _FAR_M = 1e8  # keeps coordinates positive
 _HALF_DIAGONAL = 0.5**0.5
-_CLEARANCE_M = 0.002  # by which a turning corner must miss any body
 _ROUNDING_M = 1e-9
 _INFINITY = inf  # as a C number
 
 
 class Square:
-    def __init__(self, number: int) -> None:
+    """A body, which fits in the square of its data sheet and need not fill it."""
+
+    def __init__(self, number: int, length_m: float, width_m: float) -> None:
         self.number = number
+        self.half_length, self.half_width = length_m / 2, width_m / 2
+        self.radius = hypot(length_m, width_m) / 2
+        """Of the circle that it sweeps as it turns."""
         self.x = self.y = self.heading = self.sin = 0.0
         self.cos = 1.0
         self.level = 0
         self.turning = False
-        """It turns on the spot, and so needs its whole circle."""
+        """It turns on the spot. No scanner sees that, but a person who puts a body down does."""
         self.stop_x = self.stop_y = 0.0
         """From its middle to where a protective stop would end, if its field were violated now."""
         self.bucket = -1
@@ -35,12 +39,11 @@ class Square:
 class Squares:
     def __init__(self, side_m: float, count: int, margin_m: float = 0.0) -> None:
         """A square that is to turn needs its circle and `margin_m` around that."""
-        self.half = side_m / 2
         self.radius = side_m * _HALF_DIAGONAL
-        """Of the circle that a square sweeps as it turns."""
+        """Of the largest circle that a body sweeps as it turns."""
         self.seen: Square | None = None
         """The nearest body that the last question found."""
-        self._margin_m = margin_m + _CLEARANCE_M
+        self._margin_m = margin_m
         self._bucket_m = _BUCKET_BODIES * side_m
         self._size = 8 * count + 3
         self._buckets: list[list[Square]] = [[] for _ in range(self._size)]
@@ -61,7 +64,7 @@ class Squares:
     def gap(self, me: Square, dx: float, dy: float, side_m: float, length_m: float) -> float:
         """How far it is from a square to the first body in a strip that leads from its edge in a direction.
         The strip is wider than the square by `side_m` on each side. Infinite if the strip is empty."""
-        half, width = self.half, self.half + side_m - _ROUNDING_M
+        half, width = me.half_length, me.half_width + side_m - _ROUNDING_M
         reach = width + self.radius
         near_x, near_y = me.x + dx * half, me.y + dy * half
         far_x, far_y = near_x + dx * length_m, near_y + dy * length_m
@@ -76,16 +79,16 @@ class Squares:
                     across = y * dx - x * dy
                     if abs(across) < reach and other is not me and other.level == me.level:
                         cosine, sine = other.cos * dx + other.sin * dy, other.sin * dx - other.cos * dy
-                        its = _entry(x * dx + y * dy, across, half * cosine, half * sine, width)
+                        its = _entry(other, x * dx + y * dy, across, cosine, sine, width)
                         if its < gap and its <= length_m:
                             gap, self.seen = its, other
         return gap
 
     def in_the_circle(self, me: Square, reach_m: float) -> Square | None:
-        """A body that is in the circle which this square sweeps. A body that turns counts with its own
-        circle. With `reach_m`, so does one from that far away which couldn't stop before the circle."""
-        radius = self.radius + self._margin_m
-        around = 2 * radius + reach_m
+        """A body that is in the circle which this square sweeps. With `reach_m`, one counts as well if it
+        comes from that far away and couldn't stop before the circle, or if it is turning into the circle."""
+        radius = me.radius + self._margin_m
+        around = radius + self.radius + self._margin_m + reach_m
         for row in range(self._index(me.y - around), self._index(me.y + around) + 1):
             for column in range(self._index(me.x - around), self._index(me.x + around) + 1):
                 bucket = self._buckets[(column + _ROW * row) % self._size]
@@ -97,11 +100,11 @@ class Squares:
                     if reach_m and braking:
                         part = min(max((x * other.stop_x + y * other.stop_y) / braking, 0.0), 1.0)
                         x, y = x - part * other.stop_x, y - part * other.stop_y
-                    along = max(abs(x * other.cos + y * other.sin) - self.half, 0.0)
-                    across = max(abs(y * other.cos - x * other.sin) - self.half, 0.0)
+                    along = max(abs(x * other.cos + y * other.sin) - other.half_length, 0.0)
+                    across = max(abs(y * other.cos - x * other.sin) - other.half_width, 0.0)
                     if along * along + across * across < radius * radius:
                         return other
-                    if other.turning and x * x + y * y < 4 * radius * radius:
+                    if reach_m and other.turning and x * x + y * y < 4 * radius * radius:
                         return other
         return None
 
@@ -109,13 +112,14 @@ class Squares:
         return int((metres + _FAR_M) / self._bucket_m)
 
 
-def _entry(x: float, y: float, cosine: float, sine: float, width: float) -> float:
-    """The least x of a square within the strip in which x > 0 and |y| < width, or infinity if it is outside.
-    The square's middle is at x and y, and `cosine` and `sine` lead from there to the middle of a side."""
+def _entry(body: Square, x: float, y: float, cosine: float, sine: float, width: float) -> float:
+    """The least x of a body within the strip in which x > 0 and |y| < width, or infinity if it is outside.
+    The body's middle is at x and y, and `cosine` and `sine` are those of its heading."""
     least, most = _INFINITY, -_INFINITY
-    corner_x, corner_y = cosine - sine, sine + cosine
+    ahead, aside = body.half_length, body.half_width
     for _ in range(4):
-        from_x, from_y, to_x, to_y = x + corner_x, y + corner_y, x - corner_y, y + corner_x
+        from_x, from_y = x + ahead * cosine - aside * sine, y + ahead * sine + aside * cosine
+        to_x, to_y = x - ahead * cosine - aside * sine, y - ahead * sine + aside * cosine
         if abs(from_y) < width:
             least, most = min(least, from_x), max(most, from_x)
         if (from_y < width) != (to_y < width):
@@ -124,5 +128,5 @@ def _entry(x: float, y: float, cosine: float, sine: float, width: float) -> floa
         if (from_y > -width) != (to_y > -width):
             crossing = from_x + (to_x - from_x) * (-width - from_y) / (to_y - from_y)
             least, most = min(least, crossing), max(most, crossing)
-        corner_x, corner_y = -corner_y, corner_x
+        ahead, aside, cosine, sine = aside, ahead, -sine, cosine
     return max(least, 0.0) if most > 0 else _INFINITY

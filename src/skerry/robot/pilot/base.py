@@ -4,19 +4,21 @@ The *way* begins with the last cell whose middle the vehicle has reached, and ru
 """
 
 from cmath import phase, rect
-from math import ceil, inf, pi, remainder, sqrt, tau
-from operator import sub
+from math import inf, pi, remainder, sqrt, tau
 
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
 from skerry.model.orders import ON_A_POINT_M, REAR_M, SLIGHT_BEND_RAD, Order, Point, Progress
 from skerry.model.ports import VehicleRoute
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
+from skerry.robot.pilot.turns import parts_of
 
 _STEP_S = 0.05  # by which its robot may be late
 _JUST_ON_M = 0.96 * ON_A_POINT_M
 _REAR_USED_M = 0.9 * REAR_M
 _LEAST_BEND_RAD = 0.02
+_CHECK_RAD = 0.04  # a turn that serves only to have the vehicle check its circle
+_LEAST_DRIVE_M = 0.02
 _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
 
@@ -40,8 +42,12 @@ class Base:
         self._run_up_m = 0.0  # that it will have driven forwards by then, since it last stood
         self._creep_end = Point(0.0, 0.0, 0)
         self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
-        self._turn_ends = 0  # the number of the last point of its last turn
-        self._has_skipped_a_turn = False  # since its last step; such a vehicle turns as it sets off
+        self._turn_points: list[int] = []  # the numbers of those that it has yet to pass
+        self._shuffle_ends = 0  # the number of that point, if the order has one
+        self._stood_at = 0j  # when it last had no order left
+        self._sense = 1  # of the last drive that has been added: 1 forwards, and -1 in reverse
+        self._drove = 0  # likewise of the last that it has made, or 0 if it has checked its circle since
+        self._has_shunted = False  # that drive was short, and went back on the one before
 
     @property
     def end_cell(self) -> Cell:
@@ -65,12 +71,16 @@ class Base:
         if progress.order == self.order.id:
             while middles and middles[0] <= progress.passed:
                 del middles[0], self.way[0]
+            while self._turn_points and self._turn_points[0] <= progress.passed:
+                del self._turn_points[0]
+                self._drove, self._has_shunted = 0, False
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
-            if 0 < self.last_point == self._turn_ends:
-                missed_rad = abs(remainder(self._heading - progress.heading_rad, tau))
-                self._has_skipped_a_turn |= missed_rad > self.limits.speeds.turn_step_rad / 2
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
+            if (driven_m := abs(self._end - self._stood_at)) > _LEAST_DRIVE_M / 2:
+                is_back = self._has_shunted or self._sense == -self._drove
+                self._has_shunted = is_back and driven_m < self.limits.speeds.scanner.body_m
+                self._drove, self._stood_at = self._sense, self._end
             self._run_up_m = 0.0
         self.steps = len(middles)
         return self.steps < before
@@ -78,6 +88,7 @@ class Base:
     def cancel(self) -> None:
         self.order, self.last_point, self.is_over = Order(self.holder.new_order()), 0, False
         self._middles.clear()
+        self._turn_points.clear()
         self._may_be_met, self.steps, self._creep_ends = True, 0, 0
 
     def begin(self, cell: Cell) -> None:
@@ -85,15 +96,15 @@ class Base:
         if self.is_over:
             start = Point(self._end.real, self._end.imag, cell)
             self.order, self.is_over = Order(self.holder.new_order(), (start,)), False
-            self.last_point = self._creep_ends = self._turn_ends = 0
+            self.last_point = self._creep_ends = self._shuffle_ends = 0
 
     def add_step(self, profile: Profile, *, is_crossed: bool) -> None:
         """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
         origin, goal = self.next_step
-        if self.has_to_turn and (
-            self.limits.backs_within_m == inf or abs(self._turn_rad()) <= SLIGHT_BEND_RAD
-        ):
+        if self.has_to_turn:
             self.add_turn()
+        if not self.steps:
+            self._set_off(1, self._nearest(origin, goal))
         bend_rad = abs(self._turn_rad()) if is_crossed else 0.0
         if _LEAST_BEND_RAD < bend_rad <= SLIGHT_BEND_RAD and profile[0][0] > 2 * _BEND_M:
             profile = (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))), *profile
@@ -109,54 +120,64 @@ class Base:
                     self._creep_ends, self._creep_end = self.last_point, self._new_points[-1]
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
-        self.steps, self._has_skipped_a_turn = self.steps + 1, False
+        self.steps += 1
         self._run_up_m += left_m
         self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
         self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
 
     def add_turn(self) -> None:
-        """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe.
-
-        It checks its circle as it begins each part of a turn, so the parts are small where another may back
-        into the circle. Where another may drive through it, the turn ends once a corner has swung out."""
+        """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe."""
         self._add_turn_by(self._turn_rad(), self.end_cell)
 
     def _add_turn_by(self, turn_rad: float, cell: Cell) -> None:
-        paths, speeds = (
-            self.limits.passing_by(cell, abs(self._end - self.limits.middle(cell))),
-            self.limits.speeds,
-        )
         self._run_up_m = 0.0
-        is_whole = not paths and self.limits.backs_within_m < inf
-        parts = 1 if is_whole else ceil(abs(turn_rad) / speeds.turn_step_rad)
-        least = [breadth(self._heading - path) for path in paths]
-        for part in range(parts):
-            heading = self._heading + turn_rad / parts
-            breadths = [breadth(heading - path) for path in paths]
-            if (
-                part
-                and max(map(sub, breadths, least), default=0) * speeds.scanner.body_m / 2 > speeds.swing_m
-            ):
-                return
-            self._heading, least = heading, list(map(min, least, breadths))
+        for heading in parts_of(self.limits, cell, self._end, self._heading, turn_rad):
             self._add(Point(self._end.real, self._end.imag, cell, facing_rad=heading))
-            self._turn_ends = self.last_point
+            self._heading = heading
+            self._turn_points.append(self.last_point)
+
+    def _set_off(self, sense: int, cell: Cell) -> None:
+        """Call it before a drive is added, with -1 for one in reverse.
+
+        No field covers a vehicle's sides, and a corner beside it has only the margin of a circle between
+        them. The vehicle's drift would use that up if it drove to and fro. So before it changes direction a
+        second time it makes a tiny turn, which it begins only if no body is so near."""
+        shunts = self._has_shunted and sense == -self._drove and not self._turn_points
+        if shunts and self.limits.may_have_a_corner_beside(cell, self._end, self._heading):
+            self._add_turn_by(_CHECK_RAD, cell)
+            self._add_turn_by(-_CHECK_RAD, cell)
+        self._sense = sense
 
     def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
         """To which a vehicle on this cell's middle can back after a slight turn at most, if it may."""
         limits, facing, middle = self.limits, rect(1, progress.heading_rad), self.limits.middle(cell)
         is_passed = limits.passing_by(cell, ON_A_POINT_M)
         most_rad, behind = limits.speeds.turn_step_rad if is_passed else SLIGHT_BEND_RAD, None
-        for other in limits.neighbours(cell) if limits.backs_within_m == inf else ():
+        for other in limits.neighbours(cell):
             run = (middle - limits.middle(other)) / facing
             if run.real > ON_A_POINT_M and abs(phase(run)) < most_rad:
                 most_rad, behind = abs(phase(run)), other
         return behind
 
-    def can_back_up(self, cell: Cell, progress: Progress) -> bool:
-        return (
-            abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
+    def is_next_a_turn(self, progress: Progress) -> bool:
+        """Or a shuffle, which makes room for one."""
+        is_next = progress.passed + 1 in (*self._turn_points[:1], self._shuffle_ends)
+        return is_next and progress.order == self.order.id
+
+    def add_shuffle(self, sense: int) -> bool:
+        """Has the vehicle creep straight back or ahead, as far as it still counts as on its way's first cell."""
+        facing, middle = rect(1, self._heading), self.limits.middle(self.way[0])
+        aside_m = ((self._end - middle) / facing).imag
+        end = middle + complex(sense * sqrt(max(_JUST_ON_M**2 - aside_m**2, 0.0)), aside_m) * facing
+        if sense * ((end - self._end) / facing).real < _LEAST_DRIVE_M:
+            return False
+        self.begin(self.way[0])
+        self._add(
+            Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=sense < 0)
         )
+        self._end, self._sense, self._shuffle_ends = end, sense, self.last_point
+        self._may_be_met, self._run_up_m = True, 0.0
+        return True
 
     def add_reverse(self, cell: Cell) -> None:
         """Backs the vehicle from this cell onto the first of its way. It backs straight if that ends near
@@ -165,6 +186,7 @@ class Base:
         aside_m = ((self._end - middle) / facing).imag
         if abs(aside_m) > ON_A_POINT_M:
             self._add_turn_by(phase((self._end - middle) / facing), cell)
+        self._set_off(-1, cell)
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
         self._may_be_met, self._run_up_m = True, 0.0
@@ -175,6 +197,7 @@ class Base:
         bend_rad = remainder(phase(middle - self._end) - self._heading, tau)
         if self._swings_too_far(bend_rad, 0.0):
             self._add_turn_by(bend_rad, self.way[0])
+        self._set_off(1, self.way[0])
         self._end = end = middle + rect(_JUST_ON_M, phase(self._end - middle))
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
 
@@ -185,6 +208,7 @@ class Base:
         run = (self.limits.middle(self.way[0]) - self._end) / facing
         if run.real < LEAST_M or abs(run.imag) > _JUST_ON_M or not self._swings_too_far(phase(run), 0.0):
             return False
+        self._set_off(1, self.way[0])
         self._end = end = self._end + run.real * facing
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))
         return True
@@ -215,9 +239,7 @@ class Base:
         """Whether a vehicle that stands on a middle has a step released that begins with too wide a roll."""
         run = self.limits.middle(self.way[min(self.steps, 1)]) - complex(progress.x_m, progress.y_m)
         turn_rad = abs(remainder(phase(run) - progress.heading_rad, tau))
-        may_roll = (
-            progress.passed >= self._turn_ends and abs(run) > 2 * ON_A_POINT_M and turn_rad <= SLIGHT_BEND_RAD
-        )
+        may_roll = not self._turn_points and abs(run) > 2 * ON_A_POINT_M and turn_rad <= SLIGHT_BEND_RAD
         return may_roll and self._swings_too_far(turn_rad, 0.0)
 
     def _swings_too_far(self, bend_rad: float, run_up_m: float) -> bool:
@@ -229,11 +251,11 @@ class Base:
     def pauses_to_turn(self) -> bool:
         """A vehicle checks its circle only as it begins a turn. So it first has to stand until any other has
         stopped, if that may be coming head on, or may pass through the circle without seeing its body."""
-        return (self._may_be_met or bool(self._passing_by)) and not self._has_skipped_a_turn
+        return self._may_be_met or bool(self._passing_by)
 
     def spare_s(self, progress: Progress) -> float:
         """For how long after this report the next cell can be held back, without slowing the vehicle."""
-        if self.is_over or self._has_skipped_a_turn:
+        if self.is_over:
             return 0.0
         is_taken, speeds = progress.order == self.order.id, self.limits.speeds
         left_m, place = 0.0, complex(progress.x_m, progress.y_m)
@@ -269,6 +291,9 @@ class Base:
     def _passing_by(self) -> list[float]:
         cell = self.end_cell
         return self.limits.passing_by(cell, abs(self._end - self.limits.middle(cell)))
+
+    def _nearest(self, *cells: Cell) -> Cell:
+        return min(cells, key=lambda cell: abs(self.limits.middle(cell) - self._end))
 
     def _turn_rad(self) -> float:
         return remainder(self._next_heading() - self._heading, tau)

@@ -10,7 +10,7 @@ Steps that point at each other have a limit instead, and so has a step before a 
 Places are complex numbers of metres. A rival is turned and shifted so that the step runs from 0 along x.
 """
 
-from cmath import phase
+from cmath import phase, rect
 from collections.abc import Iterator
 from functools import lru_cache
 from itertools import pairwise
@@ -79,10 +79,11 @@ class Limits:
         self._runs_through = through_lanes(floor, layout_of(floor, equipment))
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
-        self.backs_within_m = self._backs_within_m()
-        """A vehicle that is further past a middle doesn't back up to it. Infinite if it always may."""
+        self._seen_m = speeds.scanner.smallest_m + speeds.scanner.side_m - self._error_m
+        """A body whose middle is nearer than this to a vehicle's line is in its field, whatever their sizes."""
         self._middles: dict[Cell, complex] = {}
         self._unseen: dict[Cell, tuple[tuple[float, float], ...]] = {}
+        self._places: dict[Cell, list[Cell]] = {}
         self._nearest: dict[Cell, Cell | None] = {}
         self._steps: dict[int, Step] = {}
         self._kinds: dict[Step, Step] = {}
@@ -115,6 +116,21 @@ class Limits:
             paths = self._unseen[cell] = self._unseen_paths(cell)
         return [heading for room_m, heading in paths if room_m < off_m]
 
+    def turning_places(self, cell: Cell) -> list[Cell]:
+        """The other cells on which a vehicle could turn into one whose nearest cell is this one."""
+        if (cells := self._places.get(cell)) is None:
+            reach_m = 2 * self.speeds.scanner.turn_radius_m + self._error_m + ON_A_POINT_M
+            near = self._ground.within(cell, reach_m / self.floor.cell_m + _LONGEST_STEP / 2)
+            cells = self._places[cell] = [one for one in near if one != cell and self.floor.free.flat[one]]
+        return cells
+
+    def may_have_a_corner_beside(self, cell: Cell, place: complex, heading: float) -> bool:
+        """Whether another may have turned a corner up to the side of a vehicle that stands here."""
+        needed_m = self._body_m + self.speeds.scanner.sweep_m + self._error_m + ON_A_POINT_M
+        runs = ((self.middle(other) - place) * rect(1, -heading) for other in self.turning_places(cell))
+        least_m = self._seen_m - ON_A_POINT_M
+        return any(abs(run.real) < self._body_m and least_m < abs(run.imag) < needed_m for run in runs)
+
     def gives_way(self, origin: Cell, goal: Cell) -> bool:
         """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
         rank = self._rank(origin, goal)
@@ -127,15 +143,6 @@ class Limits:
 
     def lanes_out(self, cell: Cell) -> list[Cell]:
         return [one for one in self.neighbours(cell) if self._lanes.item(self._ground.move(cell, one), cell)]
-
-    def _backs_within_m(self) -> float:
-        """A vehicle's rear field is too short to keep it out of the circle of one that is turning. It is
-        safe if it begins inside that circle. On a tight grid that rule costs nothing: a vehicle can drive
-        up to any occupied cell, and of two that meet, one is near enough to back up."""
-        scanner, cell_m = self.speeds.scanner, self.floor.cell_m
-        inside_m = self._body_m + scanner.sweep_m - self._error_m - ON_A_POINT_M
-        is_tight = self._body_m + scanner.front_m + self._error_m < cell_m <= inside_m + self._body_m / 2
-        return inside_m if is_tight and not self.floor.tracks else inf
 
     def _derive(self, origin: Cell, goal: Cell) -> Step:
         start, speeds = self.middle(origin), self.speeds
@@ -232,7 +239,7 @@ class Limits:
     def _unseen_paths(self, cell: Cell) -> tuple[tuple[float, float], ...]:
         """Each with the room between it and the circle, if that is little, and with its heading."""
         scanner, middle = self.speeds.scanner, self.middle(cell)
-        seen_m = self._body_m + scanner.side_m - self._error_m - ON_A_POINT_M
+        seen_m = self._seen_m - ON_A_POINT_M
         lines = [] if self.floor.tracks else [(self.floor.cell_m, 0.0)]
         reach_m = 2 * self._body_m + _LONGEST_STEP * self.floor.cell_m
         for one, other in self._steps_near(cell, reach_m) if self.floor.tracks else ():
@@ -266,8 +273,8 @@ class Limits:
 
     def _round_a_bend_m_s(self, origin: Cell, goal: Cell) -> float:
         """The vehicle must be able to stop for the nearest body on its track that its field can miss."""
-        end, scanner = self.middle(goal), self.speeds.scanner
-        run, seen_m, hidden_m = end - self.middle(origin), self._body_m + scanner.side_m - self._error_m, inf
+        end = self.middle(goal)
+        run, seen_m, hidden_m = end - self.middle(origin), self._seen_m, inf
         for one, other, far_m in self._rolls_on(origin, goal):
             first, last = (abs(((self.middle(cell) - end) * abs(run) / run).imag) for cell in (one, other))
             if first < seen_m <= last:

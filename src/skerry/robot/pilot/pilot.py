@@ -169,7 +169,7 @@ class Pilot:
         if not base.is_over:
             self._rests_since = self._alarm.now
         if base.on_progress(progress):
-            self._standstills.barred_before.clear()
+            self._standstills.on_another_cell()
         self._standstills.on_progress(before, progress)
 
     def _release(self, cell: Cell, progress: Progress) -> float:

@@ -4,11 +4,14 @@ A vehicle can change its route only on a cell's middle. So one that is barred be
 which also takes its nose out of a lane that it was crossing. Its waits are drawn at random, so that two
 vehicles don't mirror each other for ever.
 
+A vehicle that can't turn *shuffles*: it creeps a few centimetres back, and then ahead. That parts two which
+have turned a corner into each other's circle. If it still can't turn, it backs up by a cell.
+
 On tracks, two that hear nothing of each other may back onto cells on which they still bar each other. So one
 that has to back up *again* goes on while it bars another track, further each time, and waits for longer.
 """
 
-from math import inf
+from math import inf, remainder, tau
 
 from skerry.floors.floor import Cell
 from skerry.model.orders import Progress
@@ -28,6 +31,10 @@ _PATIENCE = 0.8, 1.3  # a factor of those five
 _AGAIN_WITHIN_S = 75.0
 _A_REPEAT_S, _LONGEST_YIELD_S = 8.0, 30.0  # at most so much is added to its wait
 _MAKES_ROOM_AFTER_S = 2.0, 10.0
+_SHUFFLES_AFTER_S = 1.5, 4.0
+_SHUFFLES = -1, 1  # in reverse, and forwards
+_TURNED_RAD = 0.015
+_NEARLY_THERE_M = 0.25  # on a grid, short of a middle
 _REMEMBERED_S = 5.0  # a cell before which it was barred
 
 
@@ -51,6 +58,9 @@ class Standstills:
         self._patience = 1.0
         self._repeats, self._backed_at = 0, -inf  # of backing up, on tracks
         self._cells_back = 0  # at most, that it has yet to back up by
+        self._shuffles: tuple[int, ...] = _SHUFFLES  # that it may yet try, at this heading
+        self._shuffle = 0  # that it makes once the vehicle has cancelled its order
+        self._heading, self._shuffles_at = 0.0, inf
 
     def on_progress(self, before: Progress | None, progress: Progress) -> None:
         now = self._alarm.now
@@ -58,6 +68,8 @@ class Standstills:
             self._cancelled_at = now
         if before is None or before.speed_m_s or progress.speed_m_s:
             self.moved_at, self.is_held_up, self._makes_room_at = now, False, inf
+        if abs(remainder(progress.heading_rad - self._heading, tau)) > _TURNED_RAD:
+            self._heading, self._shuffles, self._shuffles_at = progress.heading_rad, _SHUFFLES, inf
         if before and before.field_violated and not progress.field_violated:
             self._restarts_at = now + self._base.limits.speeds.scanner.restart_s
         if not progress.is_barred or progress.order != self._base.order.id:
@@ -99,6 +111,11 @@ class Standstills:
         self._base.cancel()
         self._cancelled_at, self.barred_since, self._makes_room_at = self._alarm.now, inf, inf
         self.is_held_up = self.backs = self._closes_up = False
+        self._shuffle = 0
+
+    def on_another_cell(self) -> None:
+        self.barred_before.clear()
+        self._shuffles, self._shuffles_at = _SHUFFLES, inf
 
     def yields(self, cell: Cell) -> bool:
         """Whether it has just backed away from this cell, and lets the other go first."""
@@ -106,21 +123,22 @@ class Standstills:
 
     def make_room(self, cell: Cell, progress: Progress, *, is_in_the_way: bool) -> None:
         """On tracks, a vehicle that waits on a middle may itself bar the one that it waits for."""
-        base, now = self._base, self._alarm.now
+        now = self._alarm.now
         if not is_in_the_way:
             self._makes_room_at = inf
         elif self._makes_room_at == inf:
             self._makes_room_at = now + self._context.random.uniform(*_MAKES_ROOM_AFTER_S)
-        elif (
-            self._alarm.is_past(self._makes_room_at)
-            and (behind := self._cell_behind(cell, progress)) is not None
-        ):
+        elif self._alarm.is_past(self._makes_room_at):
+            self._back_off(cell, progress)
+
+    def _back_off(self, cell: Cell, progress: Progress) -> None:
+        if (behind := self._cell_behind(cell, progress)) is not None:
             self._back_away_from(cell)
-            base.way = [behind, *base.way]
+            self._base.way = [behind, *self._base.onward_from(cell)]
 
     def _find_the_way(self, cell: Cell, progress: Progress) -> None:
         """For a vehicle that has no order left. It may be anywhere."""
-        base = self._base
+        base, shuffle, self._shuffle = self._base, self._shuffle, 0
         behind, ahead = base.ends_of_its_step(cell, progress)
         if behind == ahead and self.backs and base.way[1:2] == [cell]:  # it is to make room
             behind = base.way[0]
@@ -131,10 +149,12 @@ class Standstills:
                 self._let_the_other_go(cell)
             if base.way[0] != cell:
                 base.way = base.onward_from(cell)
+            if shuffle:
+                base.add_shuffle(shuffle)
             return
         base.begin(cell)
         is_sent_back = behind in base.route and ahead not in base.route and behind not in self.barred_before
-        self.backs = (self.backs or is_sent_back) and base.can_back_up(behind, progress)
+        self.backs = self.backs or is_sent_back
         if self.backs:
             base.way = base.onward_from(behind)
             base.add_reverse(cell)
@@ -172,17 +192,38 @@ class Standstills:
         if behind == ahead:
             if alarm.is_past(since + _BARRED_S):
                 self._on_held_up(cell, progress)
+            if base.is_next_a_turn(progress) and not self.backs:
+                self._on_no_room_to_turn(cell, progress)
         elif self.backs:
             backs_for_s = _BACKS_ON_TRACKS_S if base.limits.floor.tracks else _BACKS_FOR_S
             if alarm.is_past(since + backs_for_s * self._patience):
                 self.cancel()
                 self.barred_before[behind] = alarm.now
-        elif base.can_back_up(behind, progress):
+        elif not self._is_nearly_on(ahead, progress):
             after_s = _GIVES_WAY_AFTER_S if base.limits.gives_way(behind, ahead) else _BACKS_AFTER_S
             if alarm.is_past(since + after_s * self._patience):
                 self._back_away_from(ahead)
+        elif not base.steps and alarm.is_past(since + _BACKS_FOR_S * self._patience):
+            self._back_away_from(ahead)  # it can't close up, so the other may stand between two cells
         elif alarm.is_past(since + _BARRED_S):
             self._on_nearly_there(ahead)
+
+    def _is_nearly_on(self, cell: Cell, progress: Progress) -> bool:
+        limits = self._base.limits
+        left_m = abs(limits.middle(cell) - complex(progress.x_m, progress.y_m))
+        return not limits.floor.tracks and left_m < min(_NEARLY_THERE_M, limits.floor.cell_m / 4)
+
+    def _on_no_room_to_turn(self, cell: Cell, progress: Progress) -> None:
+        if self._shuffles_at == inf:
+            self._shuffles_at = self._alarm.now + self._context.random.uniform(*_SHUFFLES_AFTER_S)
+        if not self._alarm.is_past(self._shuffles_at):
+            return
+        self._shuffles_at = inf
+        if self._shuffles:
+            self.cancel()
+            self._shuffle, self._shuffles = self._shuffles[0], self._shuffles[1:]
+        else:
+            self._back_off(cell, progress)
 
     def _on_held_up(self, cell: Cell, progress: Progress) -> None:
         """It keeps one step released, so that it goes on as soon as the way is clear."""
@@ -197,7 +238,7 @@ class Standstills:
             self._context.recorder.count("robot_barred")
 
     def _on_nearly_there(self, ahead: Cell) -> None:
-        """It may not back up. But it goes closer to a body if its base ends there, so it may get on."""
+        """Backing up is slow. A vehicle goes closer to a body if its base ends there, so it may get on."""
         base, now = self._base, self._alarm.now
         self.barred_before |= dict.fromkeys(base.onward_from(ahead)[1:2] or [ahead], now)
         self._yields_until = now + _YIELDS_S

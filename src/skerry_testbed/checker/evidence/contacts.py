@@ -1,4 +1,4 @@
-"""When two square bodies touched, by the record of their poses alone.
+"""When two rectangular bodies touched, by the record of their poses alone.
 
 The record gives each body's pose at every instant, so the search proves that two were apart, and samples
 nothing. Over a span of time, the gap between two bodies is at least what it is in the middle of the span,
@@ -48,7 +48,7 @@ def contacts_of(evidence: Evidence) -> list[Contact] | None:
 def find_contacts(blocks: Sequence[Poses]) -> list[Contact]:
     contacts, last_s = [], dict[tuple[int, int], float]()
     for stretch in stretches(blocks, 1 / _WINDOW_S):
-        for touch in sorted(_Search(stretch, blocks[0].body_m).touches()):
+        for touch in sorted(_Search(stretch, blocks[0]).touches()):
             if touch.t > last_s.get((touch.one, touch.other), -np.inf) + _APART_S:
                 contacts.append(touch)
             last_s[touch.one, touch.other] = touch.t
@@ -56,9 +56,11 @@ def find_contacts(blocks: Sequence[Poses]) -> list[Contact]:
 
 
 class _Search:
-    def __init__(self, stretch: Stretch, body_m: float) -> None:
-        self._stretch = stretch
-        self._half_m, self._radius_m = body_m / 2, body_m / sqrt(2)
+    def __init__(self, stretch: Stretch, first: Poses) -> None:
+        self._stretch, body_m = stretch, first.body_m
+        self._radius_m = body_m / sqrt(2)
+        self._halves_m = np.full((max(len(first.sizes_m), stretch.bodies.max(initial=0) + 1), 2), body_m / 2)
+        self._halves_m[: len(first.sizes_m)] = np.reshape(first.sizes_m, (-1, 2)) / 2
         rows = stretch.rows
         self._began = np.maximum(rows["t"], stretch.start)
         has_next = np.diff(rows["body"], append=np.inf) == 0
@@ -83,7 +85,7 @@ class _Search:
         while len(pair):
             middle = (start + end) / 2
             (*mine, my_reach), (*its, its_reach) = (self._at(body[pair], start, end) for body in (one, other))
-            gap = _gap(mine, its, self._half_m)
+            gap = _gap([*mine, *self._halves_m[one[pair]].T], [*its, *self._halves_m[other[pair]].T])
             found, first = np.unique(pair[gap < TOUCH_M], return_index=True)
             for at in np.flatnonzero(gap < TOUCH_M)[first].tolist():
                 where = float(mine[0][at] + its[0][at]) / 2, float(mine[1][at] + its[1][at]) / 2
@@ -131,13 +133,14 @@ class _Search:
         return np.asarray(np.hypot(rows["vx"] + since * rows["ax"], rows["vy"] + since * rows["ay"]))
 
 
-def _gap(one: Sequence[Numbers], other: Sequence[Numbers], half_m: float) -> Numbers:
-    """Between two squares, along that of their four axes which parts them most. It is negative if they
-    overlap, and never more than their distance."""
+def _gap(one: Sequence[Numbers], other: Sequence[Numbers]) -> Numbers:
+    """Between two bodies, along that of their four axes which parts them most. Each is given as its x, y and
+    heading, and half of its length and width. The gap is negative if they overlap, and never more than their
+    distance."""
     x, y, bend = other[0] - one[0], other[1] - one[1], other[2] - one[2]
-    along = [
-        np.abs(x * np.cos(heading + turn) + y * np.sin(heading + turn))
-        for heading in (one[2], other[2])
-        for turn in (0, np.pi / 2)
-    ]
-    return np.asarray(np.max(along, axis=0) - half_m * (1 + np.abs(np.cos(bend)) + np.abs(np.sin(bend))))
+    cosine, sine, gaps = np.abs(np.cos(bend)), np.abs(np.sin(bend)), []
+    for (*_, heading, length, width), (*_, its_length, its_width) in ((one, other), (other, one)):
+        along, across = x * np.cos(heading) + y * np.sin(heading), y * np.cos(heading) - x * np.sin(heading)
+        gaps.append(np.abs(along) - length - its_length * cosine - its_width * sine)
+        gaps.append(np.abs(across) - width - its_length * sine - its_width * cosine)
+    return np.asarray(np.max(gaps, axis=0))

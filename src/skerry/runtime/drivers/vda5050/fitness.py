@@ -1,6 +1,7 @@
 """What keeps a vehicle from sharing a floor by its scanner alone (docs/scanners.md), and what to do then."""
 
 from collections.abc import Iterator
+from math import inf
 
 from skerry.floors.floor import Floor
 from skerry.model.safe_speeds import SafeSpeeds
@@ -34,6 +35,8 @@ def unfitness(sheet: Factsheet, speeds: SafeSpeeds, floor: Floor) -> Iterator[st
         yield f"its decelerationMax is {brake:g}. Lower equipment.scanner.brake_m_s2 to that"
     if (size_m := max(body.width, body.length)) > scanner.body_m:
         yield f"it measures {size_m:g} m. Raise equipment.scanner.body_m to that"
+    if (size_m := min(filter(None, (body.width, body.length)), default=inf)) < scanner.smallest_m - _ROUNDING:
+        yield f"it measures only {size_m:g} m. Lower equipment.scanner.least_body_m to that"
     for edge in floor.tracks.edges if floor.tracks else ():
         if not edge.is_gone and (edge.orientation or edge.orientation_type == "GLOBAL"):
             yield (
