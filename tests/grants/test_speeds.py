@@ -28,6 +28,11 @@ SHEETS = {
 }
 
 
+def filled(**sheet):
+    """The bodies fill their square, unless the sheet says otherwise."""
+    return Scanner(**{"least_body_m": sheet.get("body_m", 0.7), **sheet})
+
+
 def point(place, limit_m_s=inf, **edge):
     return at(place.real, place.imag, limit_m_s, **edge)
 
@@ -43,12 +48,12 @@ def along(heading, stretches):
     return points
 
 
-def meet(sheet, *ways):
+def meet(sheet, *ways, seed=0):
     """Each way is a delay, a heading, and stretches as (metres before the crossing, limit up to there).
     Says whether the vehicles touch."""
     starts = [CROSSING - rect(stretches[0][0], heading) for _, heading, stretches in ways]
     cells = [complex(round(start.real), round(start.imag)) for start in starts]
-    floor = ScannerFloor(*((cell.real, cell.imag) for cell in cells), **sheet, **EXACT)
+    floor = ScannerFloor(*((cell.real, cell.imag) for cell in cells), seed=seed, **sheet, **EXACT)
     for robot, (_, heading, _) in enumerate(ways):
         floor.order(robot, [point(cells[robot]), point(starts[robot], facing_rad=-heading)])
     floor.run(5)
@@ -62,10 +67,10 @@ def meet(sheet, *ways):
 
 def contacts_at_a_crossing(sheet, degrees, tries, change=lambda creep: creep):
     """The other vehicle comes at any time and speed. The errors of position are at their worst."""
-    rng, angle, scanner = Random(degrees), radians(degrees), Scanner(**sheet)
+    rng, angle, scanner = Random(degrees), radians(degrees), filled(**sheet)
     creep = change(SafeSpeeds(scanner, TOP_M_S, ACCEL_M_S2).creep(angle))
     touched = 0
-    for _ in range(tries):
+    for seed in range(tries):
         off_m = rng.choice((-2, 2)) * scanner.position_error_m / sin(angle)
         speed_m_s = rng.choice((TOP_M_S, TOP_M_S, rng.uniform(0.3, TOP_M_S)))
         creeping = [(creep.from_m + off_m, inf), (creep.to_m + off_m, creep.limit_m_s)]
@@ -74,7 +79,7 @@ def contacts_at_a_crossing(sheet, degrees, tries, change=lambda creep: creep):
         meets_s = 1.3 + rng.choice((rng.uniform(-1, 1.5), creep_s + rng.uniform(-0.5, 1.5)))
         lead_s = (start_m - creep.from_m) / speed_m_s + speed_m_s / 4 - meets_s
         across = (max(lead_s, 0), angle, [(creep.from_m + 1, inf), *creeping, (-5, inf)])
-        touched += meet(sheet, across, (max(-lead_s, 0), 0.0, [(start_m, inf), (-6, speed_m_s)]))
+        touched += meet(sheet, across, (max(-lead_s, 0), 0.0, [(start_m, inf), (-6, speed_m_s)]), seed=seed)
     return touched
 
 
@@ -92,11 +97,26 @@ def test_a_vehicle_that_creeps_is_never_touched_at_any_angle(sheet):
     assert not any(contacts_at_a_crossing(sheet, degrees, 25) for degrees in (20, 45, 90, 100, 135, 160))
 
 
+@pytest.mark.parametrize("degrees", [30, 60, 90, 120, 150])
+def test_smaller_bodies_touch_at_a_creep_for_full_squares_and_not_at_their_own(degrees):
+    sheet = {"warning_field": False, "least_body_m": 0.35}
+    for_squares = SafeSpeeds(filled(warning_field=False), TOP_M_S, ACCEL_M_S2).creep(radians(degrees))
+    assert degrees > 90 or contacts_at_a_crossing(sheet, degrees, 100, lambda _: for_squares)
+    assert not contacts_at_a_crossing(sheet, degrees, 100)
+
+
+def test_a_data_sheet_that_states_no_least_size_allows_for_bodies_of_half_the_square():
+    stated, unstated = (
+        SafeSpeeds(one, TOP_M_S, ACCEL_M_S2) for one in (Scanner(least_body_m=0.35), Scanner())
+    )
+    assert stated.creep() == unstated.creep() == pytest.approx((0.84, 0.31, 0.19), abs=0.005)
+
+
 @pytest.mark.parametrize(
     ("degrees", "change"),
     [
         (90, lambda creep: creep._replace(limit_m_s=2 * creep.limit_m_s)),
-        (60, lambda creep: SafeSpeeds(Scanner(), TOP_M_S, ACCEL_M_S2).creep()),
+        (60, lambda creep: SafeSpeeds(filled(), TOP_M_S, ACCEL_M_S2).creep()),
         (135, lambda creep: creep._replace(to_m=creep.from_m - 0.3)),
     ],
     ids=["too fast", "as at a right angle", "only through the margin"],
@@ -114,7 +134,7 @@ def test_vehicles_that_meet_head_on_touch_only_above_their_limits(sheet):
 
 
 def test_the_usual_vehicle_creeps_through_the_margin_of_the_field_and_twice_its_error_either_side():
-    creep = SafeSpeeds(Scanner(), TOP_M_S, ACCEL_M_S2).creep()
+    creep = SafeSpeeds(filled(), TOP_M_S, ACCEL_M_S2).creep()
     assert creep == pytest.approx((0.84, 0.66, 0.19), abs=0.005)
 
 

@@ -1,5 +1,6 @@
 """Vehicles that shuttle and turn round beside each other, on two parallel tracks."""
 
+from math import pi
 from random import Random
 
 from skerry_testbed.checker.evidence.contacts import find_contacts
@@ -8,6 +9,8 @@ from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
 from tests.pilot.test_pilot import TOML, run
+
+_POSES = (0.0, 0.0, 0.0), (0.0, 0.845, pi / 4), (1.3, 0.0, 0.0)  # from a cell's middle
 
 
 def side_by_side(apart_m):
@@ -53,3 +56,27 @@ def test_vehicles_on_tracks_that_are_a_metre_apart_never_touch():
 
 def test_vehicles_on_tracks_that_only_just_let_one_turn_never_touch():
     assert contacts(0.85) == []
+
+
+def test_a_vehicle_that_keeps_being_barred_beside_a_half_turned_one_does_not_drift_into_its_corner():
+    """A dead vehicle bars its way after 0.3 m. Its navigator knows no other, and sends it there again."""
+    floor, beats = side_by_side(0.845)
+    (start, onward), driven_m = beats[0], 0.0
+    for seed in range(8):
+        setup = FleetSetup(parse_scenario(f"seed = {seed}\nfleet.robots = 3\n{TOML}"), floor)
+        setup.start_cells = [start, beats[7][0], floor.ways_out(onward)[0]]
+        fleet = PilotedFleet(setup, RADIOS["none"])
+        middle = fleet.bodies.middles.point(start)
+        for vehicle, (x_m, y_m, heading) in zip(fleet.bodies.vehicles, _POSES, strict=True):
+            vehicle.face(heading)
+            vehicle.place(middle.x_m + x_m, middle.y_m + y_m, vehicle.cell)
+            vehicle.err_by(0.0, 0.015 * (vehicle.number == 1))
+            vehicle.writer.stands_anew(0.0)
+        for number in (1, 2):
+            fleet.bodies.hold(number, True, 0.0)
+        for _ in range(200):
+            fleet.follow(0, (onward,) * (fleet.robots[0].pilot.stop_cell == start), fleet.now)
+            run(fleet, 2)
+        assert not find_contacts([fleet.bodies.poses.take(fleet.now)]), seed
+        driven_m += fleet.bodies.vehicles[0].driven_m
+    assert driven_m > 2

@@ -1,5 +1,7 @@
 """One pilot, or a few, in stories."""
 
+from math import pi
+
 import pytest
 from msgspec.structs import replace
 
@@ -40,8 +42,10 @@ def in_a_lane(*places, radio="none"):
 
 def test_a_vehicle_keeps_its_top_speed_on_a_base_of_two_or_three_cells():
     fleet, lane = in_a_lane(0)
+    fleet.bodies.vehicles[0].face(-pi / 2)
+    fleet.robots[0].progress = fleet.bodies.vehicles[0].progress()
     fleet.follow(0, lane[1:], fleet.now)
-    run(fleet, 2)
+    run(fleet, 1)
     for _ in range(50):
         run(fleet, 0.1)
         vehicle = fleet.bodies.vehicles[0]
@@ -172,6 +176,8 @@ def test_a_beacon_keeps_its_times_across_two_clocks_and_a_malformed_one_is_ignor
     [
         ("front_m = 0.1", "scanner.front_m: expected more than 0.167"),
         ("warning_field = false\nresponse_s = 0.2", "would keep apart only at 0.43 m/s, and not at 1.5"),
+        ("least_body_m = 0.8", "scanner.least_body_m: expected at most body_m"),
+        ("least_body_m = 0.03", "and more than twice position_error_m"),
         ("side_m = 0", "could keep apart only below 1 cm/s"),
         ("side_m = 0.3", "scanner.side_m: vehicles in neighbouring cells would stop each other"),
     ],

@@ -195,6 +195,7 @@ def listing(*names):
         ({"physicalParameters": {"accelerationMax": 2.5}}, "accel_m_s2"),
         ({"physicalParameters": {"decelerationMax": 1.0}}, "brake_m_s2"),
         ({"physicalParameters": {"length": 1.1}}, "body_m"),
+        ({"physicalParameters": {"length": 0.7, "width": 0.5}}, "least_body_m"),
     ],
 )
 def test_a_vehicle_that_cannot_keep_the_rules_is_refused(sheet, words, caplog):

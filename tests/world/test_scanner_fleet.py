@@ -144,9 +144,18 @@ def test_a_queue_reaches_the_middles_of_its_cells_and_turns_there_whatever_the_e
         ]
         for robot in range(4):
             floor.order(robot, [at(2, 2 + robot), at(2, 2 + robot, facing_rad=0.0)], 2)
-        floor.run(5)
+            floor.run(1.25)
         assert [floor.progress(robot).heading_rad for robot in range(4)] == approx([0] * 4)
         assert not (floor.contacts or floor.protective_stops)
+
+
+def test_it_does_not_wait_for_a_neighbours_turn_which_no_scanner_can_see():
+    floor = ScannerFloor((2, 8), (3, 8), **EXACT)
+    floor.fleet.vehicles[1].err_by(-0.03, 0.0)
+    for robot in range(2):
+        floor.order(robot, [at(2 + robot, 8), at(2 + robot, 8, facing_rad=0.0)])
+    floor.run(2)
+    assert floor.contacts
 
 
 def test_its_body_is_off_what_it_reports_by_up_to_its_error_and_the_record_follows_the_body():

@@ -21,6 +21,11 @@ class PoseWriter:
             self._vx = self._vy = self._ax = self._ay = self._spin = 0.0
             self._write(now, square.x, square.y, square.heading)
 
+    def stands_anew(self, now: float) -> None:
+        """It has been lifted, and put down elsewhere."""
+        self._level = OFF_THE_FLOOR - 1
+        self.stands(now)
+
     def moved(self, start: float, for_s: float, x: float, y: float, heading: float, gain: float) -> None:
         """It has come from this pose to its present one, in a straight line. `gain` is its acceleration,
         divided by the length of that line."""

@@ -110,6 +110,12 @@ class ScannerVehicle(Square):
         self.believed_x, self.believed_y, self.passed_cell = x, y, cell
         self.x, self.y = x + self._error_x, y + self._error_y
 
+    def err_by(self, x_m: float, y_m: float) -> None:
+        """Puts its body so far from where it believes that it is. The error drifts on from there."""
+        self._error_x, self._error_y = x_m, y_m
+        self.place(self.believed_x, self.believed_y, self.passed_cell)
+        self._choose_drift()
+
     def push_to(self, x: float, y: float, cell: Cell) -> None:
         """It knows where it is, and would drive from there straight to the next point of its base."""
         self.place(x, y, cell)

@@ -59,6 +59,7 @@ class Standstills:
         self._repeats, self._backed_at = 0, -inf  # of backing up, on tracks
         self._cells_back = 0  # at most, that it has yet to back up by
         self._shuffles: tuple[int, ...] = _SHUFFLES  # that it may yet try, at this heading
+        self._backs_to: Cell | None = None  # from a middle, once the vehicle has cancelled its order
         self._shuffle = 0  # that it makes once the vehicle has cancelled its order
         self._heading, self._shuffles_at = 0.0, inf
 
@@ -83,7 +84,7 @@ class Standstills:
         base = self._base
         if base.is_over:
             behind, ahead = base.ends_of_its_step(cell, progress)
-            self.is_between, self.backs = behind != ahead, False
+            self.is_between, self.backs, self._shuffle = behind != ahead, False, 0
             base.way = base.onward_from(cell)
             return
         has_to_end = base.order.points and (is_held or self._alarm.is_past(self.barred_since + _BARRED_S))
@@ -111,7 +112,7 @@ class Standstills:
         self._base.cancel()
         self._cancelled_at, self.barred_since, self._makes_room_at = self._alarm.now, inf, inf
         self.is_held_up = self.backs = self._closes_up = False
-        self._shuffle = 0
+        self._shuffle, self._backs_to = 0, None
 
     def on_another_cell(self) -> None:
         self.barred_before.clear()
@@ -134,14 +135,15 @@ class Standstills:
     def _back_off(self, cell: Cell, progress: Progress) -> None:
         if (behind := self._cell_behind(cell, progress)) is not None:
             self._back_away_from(cell)
-            self._base.way = [behind, *self._base.onward_from(cell)]
+            self._base.way, self._backs_to = [behind, *self._base.onward_from(cell)], behind
 
     def _find_the_way(self, cell: Cell, progress: Progress) -> None:
         """For a vehicle that has no order left. It may be anywhere."""
-        base, shuffle, self._shuffle = self._base, self._shuffle, 0
+        base, shuffle, backs_to = self._base, self._shuffle, self._backs_to
+        self._shuffle, self._backs_to = 0, None
         behind, ahead = base.ends_of_its_step(cell, progress)
-        if behind == ahead and self.backs and base.way[1:2] == [cell]:  # it is to make room
-            behind = base.way[0]
+        if behind == ahead and self.backs and backs_to is not None:  # it is to make room
+            behind = backs_to
         elif behind == ahead and (further := self._further_back(cell, progress)) is not None:
             base.way, behind = [further, *base.onward_from(cell)], further
         if behind == ahead:

@@ -3,7 +3,8 @@
 Between two checks another vehicle may drive into the circle, or may begin a turn of its own, which no scanner
 can see. So each part keeps to three bounds.
 
-1. It moves no corner through the margin of another's field, in front or behind.
+1. It moves no corner through the margin of another's field, in front or behind. On a grid others come
+   only along the axes, so a part may be long if the body reaches hardly further along those.
 2. Where a path leads through the circle, the turn ends once a corner has swung out by the margin at the side
    of a field. The vehicle goes on only when whoever comes along that path has had the time to stop.
 3. Where a neighbour's circle may overlap this one, no part takes the body from outside the margin of that
@@ -21,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.floors.floor import Cell
-from skerry.model.orders import ON_A_POINT_M
+from skerry.model.orders import ON_A_POINT_M, REAR_M
 from skerry.model.scanner import Scanner
 from skerry.robot.pilot.limits import Limits
 
@@ -66,7 +67,8 @@ def _cuts(limits: Limits, cell: Cell, place: complex, heading: float, turn_rad: 
         if abs(run) < reach_m
     }
     most_bins = max(1, int(limits.speeds.turn_step_rad / _BIN_RAD))
-    ends_rad = _ends_rad(scanner, frozenset(neighbours), most_bins)
+    axis = None if limits.floor.tracks else round(-sense * heading / _BIN_RAD) % (_BINS // 2)
+    ends_rad = _ends_rad(scanner, frozenset(neighbours), most_bins, axis)
     return [*(sense * end for end in ends_rad if end < abs(turn_rad) - _ROUNDING), turn_rad]
 
 
@@ -76,16 +78,29 @@ def _unsure_m(scanner: Scanner) -> float:
 
 
 @lru_cache(maxsize=4096)
-def _ends_rad(scanner: Scanner, neighbours: frozenset[_Neighbour], most_bins: int) -> tuple[float, ...]:
-    """Of the parts of half a turn anticlockwise, each as long as it may be."""
+def _ends_rad(
+    scanner: Scanner, neighbours: frozenset[_Neighbour], most_bins: int, axis: int | None
+) -> tuple[float, ...]:
+    """Of the parts of half a turn anticlockwise, each as long as it may be. `axis` is the bearing of a
+    grid's rows or columns."""
     approaches_m = np.zeros(_BINS)
     for centimetres, bearing in neighbours:
         approaches_m = np.maximum(approaches_m, np.roll(_approaches_m(scanner, centimetres), bearing))
     sums_m, ends = np.concatenate([[0.0], approaches_m.cumsum()]), [0]
     while ends[-1] < _BINS:
         end = int(sums_m.searchsorted(sums_m[ends[-1]] + _USED * scanner.turn_margin_m, "right")) - 1
-        ends.append(min(max(end, ends[-1] + 1), ends[-1] + most_bins))
+        longest = most_bins if axis is None else max(most_bins, _harmless_bins(scanner, ends[-1] - axis))
+        ends.append(min(max(end, ends[-1] + 1), ends[-1] + longest))
     return tuple(end * _BIN_RAD for end in ends[1:])
+
+
+def _harmless_bins(scanner: Scanner, start: int) -> int:
+    """By how many a body can turn from this heading, before it reaches through a rear field along an axis."""
+    headings = (start + np.arange(_BINS // 2)) * _BIN_RAD
+    sizes_m = np.array(list(product((scanner.smallest_m, scanner.body_m), repeat=2)))
+    reaches_m = sizes_m @ np.abs([np.sin(headings), np.cos(headings)]) / 2
+    growth_m = (reaches_m - np.minimum.accumulate(reaches_m, axis=1)).max(axis=0)
+    return int((growth_m > _USED * REAR_M).argmax()) - 1
 
 
 @lru_cache(maxsize=256)
