@@ -5,6 +5,7 @@ People stop their vehicles anywhere, and push some of those elsewhere.
 
 from cmath import phase
 from contextlib import suppress
+from math import pi
 from random import Random
 
 from msgspec.structs import replace
@@ -82,7 +83,8 @@ class Wanderers:
                 cell = rng.choice(self._around(cell))
             here, onward = (bodies.middles.point(one) for one in (cell, rng.choice(self._around(cell))))
             run = complex(onward.x_m - here.x_m, onward.y_m - here.y_m)
-            bodies.push(number, cell, run * rng.choice((0, rng.uniform(0, 0.5))), phase(run), now)
+            heading = phase(run) + rng.choice((0, 0, pi, rng.uniform(-pi, pi)))
+            bodies.push(number, cell, run * rng.choice((0, rng.uniform(0, 0.5))), heading, now)
 
     def _around(self, cell):
         return self.floor.ways_out(cell) or [cell]
