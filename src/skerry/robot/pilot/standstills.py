@@ -4,7 +4,7 @@ A vehicle can change its route only on a cell's middle. So one that is barred be
 which also takes its nose out of a lane that it was crossing. Its waits are drawn at random, so that two
 vehicles don't mirror each other for ever.
 
-A vehicle that can't turn *shuffles*: it creeps a few centimetres back, and then ahead. That parts two which
+A vehicle that can't turn *shuffles*: it creeps a few centimetres ahead, and then back. That parts two which
 have turned a corner into each other's circle. If it still can't turn, it backs up by a cell.
 
 On tracks, two that hear nothing of each other may back onto cells on which they still bar each other. So one
@@ -32,7 +32,7 @@ _AGAIN_WITHIN_S = 75.0
 _A_REPEAT_S, _LONGEST_YIELD_S = 8.0, 30.0  # at most so much is added to its wait
 _MAKES_ROOM_AFTER_S = 2.0, 10.0
 _SHUFFLES_AFTER_S = 1.5, 4.0
-_SHUFFLES = -1, 1  # in reverse, and forwards
+_SHUFFLES = 1, -1  # forwards, and then in reverse, so that backing up is no further change of direction
 _TURNED_RAD = 0.015
 _NEARLY_THERE_M = 0.25  # on a grid, short of a middle
 _REMEMBERED_S = 5.0  # a cell before which it was barred
