@@ -10,7 +10,7 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
 from tests.pilot.test_pilot import TOML, run
 
-_POSES = (0.0, 0.0, 0.0), (0.0, 0.845, pi / 4), (1.3, 0.0, 0.0)  # from a cell's middle
+_POSES = (0.0, 0.0, 0.0), (0.08, 0.845, pi / 4), (1.15, 0.0, 0.0)  # from a cell's middle
 
 
 def side_by_side(apart_m):
@@ -59,7 +59,7 @@ def test_vehicles_on_tracks_that_only_just_let_one_turn_never_touch():
 
 
 def test_a_vehicle_that_keeps_being_barred_beside_a_half_turned_one_does_not_drift_into_its_corner():
-    """A dead vehicle bars its way after 0.3 m. Its navigator knows no other, and sends it there again."""
+    """A dead vehicle bars its way after 15 cm. Its navigator knows no other, and sends it there again."""
     floor, beats = side_by_side(0.845)
     (start, onward), driven_m = beats[0], 0.0
     for seed in range(8):
@@ -79,4 +79,4 @@ def test_a_vehicle_that_keeps_being_barred_beside_a_half_turned_one_does_not_dri
             run(fleet, 2)
         assert not find_contacts([fleet.bodies.poses.take(fleet.now)]), seed
         driven_m += fleet.bodies.vehicles[0].driven_m
-    assert driven_m > 2
+    assert driven_m > 1

@@ -46,5 +46,7 @@ def test_on_tracks_a_turn_in_parts_hits_no_vehicle_that_backs_up():
 @pytest.mark.full
 @pytest.mark.parametrize("on_tracks", [False, True], ids=["grids", "tracks"])
 def test_no_data_sheet_and_no_floor_lets_vehicles_touch(on_tracks):
-    walks = {seed: Wanderers(drawn(seed, on_tracks=on_tracks), has_people=seed % 2) for seed in range(1000, 1030)}
+    walks = {
+        seed: Wanderers(drawn(seed, on_tracks=on_tracks), has_people=seed % 2) for seed in range(1000, 1030)
+    }
     assert [seed for seed, walk in walks.items() if walk.run(120)] == []

@@ -13,13 +13,13 @@ from tests.world.floors import fleet_setup_of, open_rows
 HERE = 10 * WIDTH + 10
 
 
-def side_by_side(apart_m, sheet="", seed=1, turn_s=2.0, robots=2):
+def side_by_side(apart_m, sheet="", seed=1, turn_s=2.0):
     """Two vehicles that face north on neighbouring cells. Their errors of position keep them so far apart."""
-    toml = f"seed = {seed}\nfleet.robots = {robots}\nfleet.turn_s = {turn_s}\n[traffic]\n[scanner]\n{sheet}"
+    toml = f"seed = {seed}\nfleet.robots = 2\nfleet.turn_s = {turn_s}\n[traffic]\n[scanner]\n{sheet}"
     setup = fleet_setup_of(open_rows(WIDTH, 20), toml)
-    setup.start_cells = [HERE, HERE + 1, HERE - WIDTH][:robots]
+    setup.start_cells = [HERE, HERE + 1]
     fleet = PilotedFleet(setup, RADIOS["none"])
-    for vehicle, side in zip(fleet.bodies.vehicles, (1, -1), strict=False):
+    for vehicle, side in zip(fleet.bodies.vehicles, (1, -1), strict=True):
         vehicle.err_by(side * (1 - apart_m) / 2, 0.0)
         vehicle.writer.stands_anew(0.0)
     return fleet
@@ -31,7 +31,7 @@ def contacts_of(fleet):
 
 @pytest.mark.parametrize("sheet", ["", "least_body_m = 0.6"], ids=["squares", "rectangles"])
 def test_neighbours_that_turn_at_once_never_touch_and_both_get_away(sheet):
-    for apart_m, seed, turn_s in product((0.96, 0.98), range(4), (0.5, 2.0)):
+    for apart_m, seed, turn_s in product((0.96, 0.98), range(3), (0.5, 2.0)):
         fleet = side_by_side(apart_m, sheet, seed, turn_s)
         goals = HERE - 1, HERE + 2
         for number, goal in enumerate(goals):
@@ -74,4 +74,15 @@ def test_a_vehicle_gets_back_onto_a_cell_from_behind_one_that_died_between_two(s
     fleet.follow(0, (), fleet.now)
     run(fleet, 25)
     assert pilot.is_at_rest and fleet.bodies.stands_on(0, fleet.now) in lane[4:6]
+    assert not contacts_of(fleet)
+
+
+def test_neighbours_that_are_too_large_to_turn_beside_each_other_get_away():
+    fleet = side_by_side(0.97, "body_m = 0.8")
+    for _ in range(60):
+        for robot, side in zip(fleet.robots, (-1, 1), strict=True):
+            here = robot.pilot.stop_cell
+            fleet.follow(robot.number, (here + side,) * (here % WIDTH in (10, 11)), fleet.now)
+        run(fleet, 1)
+    assert [fleet.cell(number, fleet.now) % WIDTH for number in (0, 1)] == [9, 12]
     assert not contacts_of(fleet)

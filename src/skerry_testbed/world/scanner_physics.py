@@ -1,8 +1,8 @@
 """The physics of a floor whose vehicles have only scanners. `ScannerFleet` moves them.
 
 A vehicle finds no way by itself, and drives only what its robot has released. If its robot pauses, it drives
-out its base. If its robot crashes, it does that or brakes to a stop where it is, as a last will or a power cut
-has it. One that runs flat always stops where it is.
+out its base. If its robot crashes, it does that or brakes to a stop where it is, as a last will or a power
+cut has it. One that runs flat always stops where it is.
 """
 
 import math

@@ -10,7 +10,8 @@
     standstills what to do when the vehicle is barred, or stands between two cells
     pilot       decides when to release the next cell
 
-Safety rests on `limits`, `turns`, `base` and `passages`. Beacons only spare vehicles from stopping each other.
+Safety rests on `limits`, `turns`, `base` and `passages` alone. Beacons only spare vehicles from stopping each
+other.
 """
 
 from skerry.robot.pilot.pilot import Pilot

@@ -164,20 +164,19 @@ class Base:
         is_next = progress.passed + 1 in (*self._turn_points[:1], self._shuffle_ends)
         return is_next and progress.order == self.order.id
 
-    def add_shuffle(self, sense: int) -> bool:
-        """Has the vehicle creep straight back or ahead, as far as it still counts as on its way's first cell."""
+    def add_shuffle(self, sense: int) -> None:
+        """Has the vehicle creep straight back or ahead, as far as it stays on its way's first cell."""
         facing, middle = rect(1, self._heading), self.limits.middle(self.way[0])
         aside_m = ((self._end - middle) / facing).imag
         end = middle + complex(sense * sqrt(max(_JUST_ON_M**2 - aside_m**2, 0.0)), aside_m) * facing
         if sense * ((end - self._end) / facing).real < _LEAST_DRIVE_M:
-            return False
+            return
         self.begin(self.way[0])
         self._add(
             Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=sense < 0)
         )
         self._end, self._sense, self._shuffle_ends = end, sense, self.last_point
         self._may_be_met, self._run_up_m = True, 0.0
-        return True
 
     def add_reverse(self, cell: Cell) -> None:
         """Backs the vehicle from this cell onto the first of its way. It backs straight if that ends near

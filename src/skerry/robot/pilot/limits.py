@@ -80,7 +80,7 @@ class Limits:
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
         self._seen_m = speeds.scanner.smallest_m + speeds.scanner.side_m - self._error_m
-        """A body whose middle is nearer than this to a vehicle's line is in its field, whatever their sizes."""
+        """A body whose middle is nearer than this to a vehicle's line is in its field, at any size."""
         self._middles: dict[Cell, complex] = {}
         self._unseen: dict[Cell, tuple[tuple[float, float], ...]] = {}
         self._places: dict[Cell, list[Cell]] = {}
