@@ -25,6 +25,6 @@ A probe with the front field misses a neighbour that ends just behind the corner
 **Is that fair to real scanners?** Makers ask for a field that is larger than what it must cover, by a tolerance. Datalogic's manual for its Laser Sentinel gives 100 mm, and SICK's add theirs in the same way.
 So a margin of 1.4 cm is one that a real vehicle can be set to keep, but only on top of that tolerance, and the manual now says so. A real vehicle then refuses more turns than the test bed's does, which can cost time and has not been simulated.
 
-**Shunting, in 0.6.0.** The pilot now has a rule for a vehicle that drives to and fro. Where another may have turned a corner up to its side, it changes direction a second time only after a turn by 2° and back. It begins that turn only if its circle is free, so no corner is then within its margin. The test is `test_a_vehicle_that_keeps_being_barred_beside_a_half_turned_one_does_not_drift_into_its_corner`, and the test bed's circle has lost the 2 mm that it had beyond the manual's.
+**Shunting, in 0.6.0.** The pilot now has a rule for a vehicle that drives to and fro. Where another may have turned a corner up to its side, it changes direction only after a turn by 2° and back. It begins that turn only if its circle is free, so no corner is then within its margin. The test is `test_a_vehicle_that_keeps_being_barred_beside_a_half_turned_one_does_not_drift_into_its_corner`, and the test bed's circle has lost the 2 mm that it had beyond the manual's.
 
-The margin of 2% stays an assumption, since with none at all any move along a corner may touch it. **The first change of direction is not checked,** so in the worst case a vehicle passes a corner twice on a margin for once. That needs a corner within 1.4 cm of the margin, and a drift straight towards it in both directions. A check there too would hold two vehicles for good that have stopped each other at a fork, since each is in the other's circle.
+The margin of 2% stays an assumption, since with none at all any move along a corner may touch it. A vehicle that has a body in its circle at such a place can only go on the way that it was going. Letting the first change of direction go unchecked drove 2% further in 30 random walks on tracks, but passes a corner twice on a margin for once, so it was dropped.

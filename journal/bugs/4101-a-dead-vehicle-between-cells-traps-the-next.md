@@ -12,4 +12,4 @@ A vehicle that has no room to turn now backs up by a cell as well, also on a gri
 
 **Tests.** `test_a_vehicle_gets_back_onto_a_cell_from_behind_one_that_died_between_two`, `test_a_vehicle_that_a_dead_ones_corner_keeps_from_turning_backs_up_by_a_cell`, and `test_neighbours_that_are_too_large_to_turn_beside_each_other_get_away`.
 
-**What failed.** At first a vehicle shuffled backwards and then forwards. Backing up was then a second change of direction, which needs a free circle (bug 2770), so the two of 0.8 m stayed locked.
+**What failed.** At first a vehicle shuffled backwards and then forwards. Backing up was then a further change of direction, which needs a free circle (bug 2770), so the two of 0.8 m stayed locked.

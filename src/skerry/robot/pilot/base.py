@@ -47,7 +47,6 @@ class Base:
         self._stood_at = 0j  # when it last had no order left
         self._sense = 1  # of the last drive that has been added: 1 forwards, and -1 in reverse
         self._drove = 0  # likewise of the last that it has made, or 0 if it has checked its circle since
-        self._has_shunted = False  # that drive was short, and went back on the one before
 
     @property
     def end_cell(self) -> Cell:
@@ -73,13 +72,11 @@ class Base:
                 del middles[0], self.way[0]
             while self._turn_points and self._turn_points[0] <= progress.passed:
                 del self._turn_points[0]
-                self._drove, self._has_shunted = 0, False
+                self._drove = 0
             self.is_over = progress.passed == self.last_point and not progress.driving
         if self.is_over:
             self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
-            if (driven_m := abs(self._end - self._stood_at)) > _LEAST_DRIVE_M / 2:
-                is_back = self._has_shunted or self._sense == -self._drove
-                self._has_shunted = is_back and driven_m < self.limits.speeds.scanner.body_m
+            if abs(self._end - self._stood_at) > _LEAST_DRIVE_M / 2:
                 self._drove, self._stood_at = self._sense, self._end
             self._run_up_m = 0.0
         self.steps = len(middles)
@@ -140,9 +137,9 @@ class Base:
         """Call it before a drive is added, with -1 for one in reverse.
 
         No field covers a vehicle's sides, and a corner beside it has only the margin of a circle between
-        them. The vehicle's drift would use that up if it drove to and fro. So before it changes direction a
-        second time it makes a tiny turn, which it begins only if no body is so near."""
-        shunts = self._has_shunted and sense == -self._drove and not self._turn_points
+        them. The vehicle's drift would use that up if it drove to and fro. So before it changes direction it
+        makes a tiny turn, which it begins only if no body is so near."""
+        shunts = sense == -self._drove and not self._turn_points
         if shunts and self.limits.may_have_a_corner_beside(cell, self._end, self._heading):
             self._add_turn_by(_CHECK_RAD, cell)
             self._add_turn_by(-_CHECK_RAD, cell)
