@@ -8,7 +8,9 @@ import click
 import msgspec
 from msgspec.structs import replace
 
+from skerry.admin.blind_stands import BLIND_STAND, why_a_stand_would_stop, with_accepted_stands
 from skerry.admin.plan_review import Objection
+from skerry.admin.site_edits import keep_real_hardware
 from skerry.admin.upgrade import Progress, check_format, objections_to_raising, progress_of
 from skerry.cli.plan_change import REFUSED, UNFINISHED, SiteChange, change_options, refuse_if_any, yes_option
 from skerry.client import Client, Refused
@@ -35,6 +37,10 @@ def upgrade(change: SiteChange, nodes: Sequence[str], yes: bool, as_json: bool) 
     """
     check_format(change.running.plan)
     change.stations_plan()  # which ends the command if none answers
+    if nodes and change.is_raising_the_level:
+        why = "an interrupted command may yet raise the protocol level, so no node can go back: finish it"
+        with redirect_stdout(sys.stderr):
+            refuse_if_any([Objection(f"{why} with `skerry upgrade`")])
     found = _survey(change, list(map(change.running.plan.labels.node, nodes)))
     try:
         with redirect_stdout(sys.stderr if as_json else sys.stdout):
@@ -79,6 +85,10 @@ def _raise_level(change: SiteChange, found: Progress, yes: bool) -> None:
         if change.rivals:
             refuse_if_any([Objection("the site has rival plans: join them first, with `skerry plan apply`")])
         refuse_if_any(objections_to_raising(seen, change.accepted))
+        if BLIND_STAND not in change.accepted and (
+            why := why_a_stand_would_stop(change.folder, change.running)
+        ):
+            refuse_if_any([Objection(why, BLIND_STAND)])
 
     level = found.highest_level
     check(found)
@@ -88,7 +98,10 @@ def _raise_level(change: SiteChange, found: Progress, yes: bool) -> None:
         check(_survey(change))
     old, edited_from = change.running.plan, change.folder.edited_from()
     # With a new key, a robot that was left behind neither misreads the radio nor bids on it.
-    signed = change.decide(with_new_radio_key(old, ())._replace(protocol_level=level), None)
+    draft = with_new_radio_key(old, ())._replace(protocol_level=level)
+    signed = change.decide(with_accepted_stands(draft, change.accepted), None)
+    if signed.plan.settings != old.settings:
+        keep_real_hardware(change.folder, signed.plan.settings.equipment)
     change.save(signed, "" if edited_from == old.draft_id else edited_from)
     change.report(signed, change.spread(signed))
     click.echo(f"The site now writes protocol level {level}.")
