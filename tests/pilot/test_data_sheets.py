@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.model.equipment import TrafficSettings
+from skerry.model.errors import BadInput
 from skerry.model.scanner import Scanner
 from skerry.site_plan import describe, successor
 from skerry_testbed.fuzz import trial
@@ -22,6 +23,14 @@ def test_a_plan_that_lowers_the_top_speed_says_so():
     new = successor(with_settings(equipment=replace(equipment, scanner=sheet)), [FIRST.plan])
     assert any(line.startswith("limit the vehicles to 1.31 m/s") for line in describe(FIRST.plan, new))
     assert describe(new, new) == []
+
+
+def test_a_least_size_is_stated_only_once_every_node_can_read_it():
+    equipment = DRAFT.settings.equipment
+    draft = with_settings(equipment=replace(equipment, scanner=replace(equipment.scanner, least_body_m=0.6)))
+    assert successor(draft, [FIRST.plan]).crawls
+    with pytest.raises(BadInput, match="least_body_m: it needs protocol level 2"):
+        successor(draft, [replace(FIRST.plan, protocol_level=1)])
 
 
 def test_a_slowest_speed_that_no_light_could_be_timed_for_is_refused():

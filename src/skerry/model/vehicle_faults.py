@@ -31,7 +31,7 @@ class VehicleFault(StrEnum):
     ORDERED_TO_PAUSE = "ordered_to_pause"  # people are shown it as an activity
     MARKED_OFF = "marked_off"
     TRAFFIC_CONTROL_NOT_IN_PLAN = "traffic_control_not_in_plan"  # only a robot of 0.5.0 reports it
-    IGNORES_TURNS = "ignores_turns"  # the vehicle works on, so any other fault is reported in its place
+    IGNORES_TURNS = "ignores_turns"
 
     @property
     def in_words(self) -> str:
@@ -68,7 +68,7 @@ _WORDS = {
         "only crawls: add `[equipment.traffic]` and `[equipment.scanner]` to site.toml, and apply that"
     ),
     VehicleFault.IGNORES_TURNS: (
-        "has a vehicle that ignores a node's `theta`, and so may touch others as it turns: "
+        "has a vehicle that ignores a node's `theta`, and has been stopped: "
         "have its maker enable that, and restart the robot"
     ),
 }

@@ -126,12 +126,14 @@ class Base:
         """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe."""
         self._add_turn_by(self._turn_rad(), self.end_cell)
 
-    def _add_turn_by(self, turn_rad: float, cell: Cell) -> None:
-        self._run_up_m = 0.0
+    def _add_turn_by(self, turn_rad: float, cell: Cell) -> bool:
+        """False if the vehicle has to pause before it makes the rest."""
+        self._run_up_m, goal = 0.0, self._heading + turn_rad
         for heading in parts_of(self.limits, cell, self._end, self._heading, turn_rad):
             self._add(Point(self._end.real, self._end.imag, cell, facing_rad=heading))
             self._heading = heading
             self._turn_points.append(self.last_point)
+        return self._heading == goal
 
     def _set_off(self, sense: int, cell: Cell) -> None:
         """Call it before a drive is added, with -1 for one in reverse.
@@ -180,8 +182,8 @@ class Base:
         enough, and otherwise turns first."""
         middle, facing = self.limits.middle(self.way[0]), rect(1, self._heading)
         aside_m = ((self._end - middle) / facing).imag
-        if abs(aside_m) > ON_A_POINT_M:
-            self._add_turn_by(phase((self._end - middle) / facing), cell)
+        if abs(aside_m) > ON_A_POINT_M and not self._add_turn_by(phase((self._end - middle) / facing), cell):
+            return
         self._set_off(-1, cell)
         self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
@@ -191,8 +193,8 @@ class Base:
         """Has the vehicle creep on until it only just counts as being on the first cell of its way."""
         middle = self.limits.middle(self.way[0])
         bend_rad = remainder(phase(middle - self._end) - self._heading, tau)
-        if self._swings_too_far(bend_rad, 0.0):
-            self._add_turn_by(bend_rad, self.way[0])
+        if self._swings_too_far(bend_rad, 0.0) and not self._add_turn_by(bend_rad, self.way[0]):
+            return
         self._set_off(1, self.way[0])
         self._end = end = middle + rect(_JUST_ON_M, phase(self._end - middle))
         self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s))

@@ -131,7 +131,8 @@ class Pilot:
             standstills.step(cell, progress, is_done=is_done, is_kept=is_kept)
             if base.limits.floor.tracks and (self._wanted or standstills.is_held_up) and not is_kept:
                 standstills.make_room(cell, progress, is_in_the_way=self._is_in_the_way(cell, progress))
-        is_ready = (base.is_over or base.order.points) and not (standstills.backs or must_stand)
+        is_ready = (base.is_over or base.order.points) and not (standstills.backs or standstills.is_between)
+        is_ready = is_ready and not must_stand
         spare_s = self._release(cell, progress) if is_ready else inf
         if spare_s > _EARLY_S:
             self._wanted, self._needs_since = None, inf

@@ -61,7 +61,7 @@ class Standstills:
         self._shuffles: tuple[int, ...] = _SHUFFLES  # that it may yet try, at this heading
         self._backs_to: Cell | None = None  # from a middle, once the vehicle has cancelled its order
         self._shuffle = 0  # that it makes once the vehicle has cancelled its order
-        self._heading, self._shuffles_at = 0.0, inf
+        self._heading, self._turned_at, self._shuffles_at = 0.0, -inf, inf
 
     def on_progress(self, before: Progress | None, progress: Progress) -> None:
         now = self._alarm.now
@@ -71,6 +71,7 @@ class Standstills:
             self.moved_at, self.is_held_up, self._makes_room_at = now, False, inf
         if abs(remainder(progress.heading_rad - self._heading, tau)) > _TURNED_RAD:
             self._heading, self._shuffles, self._shuffles_at = progress.heading_rad, _SHUFFLES, inf
+            self._turned_at = now
         if before and before.field_violated and not progress.field_violated:
             self._restarts_at = now + self._base.limits.speeds.scanner.restart_s
         if not progress.is_barred or progress.order != self._base.order.id:
@@ -154,6 +155,10 @@ class Standstills:
             if shuffle:
                 base.add_shuffle(shuffle)
             return
+        is_passed = base.limits.passing_by(cell, inf)
+        if is_passed and not self._alarm.is_past(self._turned_at + base.limits.speeds.stop_s):
+            self.is_between = True  # its turn may have to go on, once others have had the time to stop
+            return
         base.begin(cell)
         is_sent_back = behind in base.route and ahead not in base.route and behind not in self.barred_before
         self.backs = self.backs or is_sent_back
@@ -167,7 +172,10 @@ class Standstills:
             base.way = base.onward_from(ahead)
             if not base.add_straight_on():
                 base.way = [behind, *base.way]
-                self._passages.release()
+                if base.has_to_turn:
+                    base.add_turn()
+                if not base.has_to_turn:
+                    self._passages.release()
 
     def _further_back(self, cell: Cell, progress: Progress) -> Cell | None:
         """For a vehicle that has backed onto this cell, and is to go on."""
