@@ -3,10 +3,11 @@
 A *stand* is a first-in, first-out shelf with no controller and no scanner. Its station can move nothing
 on it, so every pick gets its head, and only a person takes a parcel off.
 
-A belt with a controller presents a parcel to each robot for which its station has opened the gate. On a
-first-in, first-out belt that is the head. If no gate is open to the robot, a belt that can withdraw parcels
-gives it nothing. Any other belt gives it the parcel that was meant, even one that has left, so that the
-checker sees a pickup that should not have been ordered.
+A belt with a controller presents a parcel to each robot for which its station has opened the gate. It can't
+know which order a vehicle is carrying out, so of several it gives the one that was presented first. On a
+first-in, first-out belt it gives the head. If no gate is open to the robot, a belt that can withdraw
+parcels gives it nothing. At any other belt such a pick counts as one of the parcel that was ordered, even if
+that has left, so that the checker sees a pickup that should not have been ordered.
 """
 
 from collections.abc import Callable, Container
@@ -14,6 +15,7 @@ from typing import Literal
 
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Label
+from skerry.model.task_id import barcode_of
 from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.scenario import Scenario, StandSpec
@@ -36,6 +38,7 @@ class Picks:
         self._parcels = parcels
         self._lifts = lifts
         self._goes_by_head = goes_by_head
+        self._put_down_at: dict[tuple[NodeId, str], float] = {}  # by stand and barcode
         self.stands: Container[NodeId] = ()
         self.withdraws: Callable[[NodeId], bool] = lambda induct: False
         self.presented: dict[NodeId, Container[str]] = {}
@@ -44,6 +47,13 @@ class Picks:
         """Asked as each pick at a stand ends."""
         self.senses_load: Callable[[NodeId], bool] = lambda robot: True
 
+    def keep_in_hand(self, induct: NodeId, barcode: str, until_s: float) -> None:
+        """A parcel's task is saved, but the person puts it on its stand only then."""
+        self._put_down_at[induct, barcode] = until_s
+
+    def is_in_hand(self, induct: NodeId, task: str, now: float) -> bool:
+        return now < self._put_down_at.get((induct, barcode_of(task)), now)
+
     def found(self, induct: NodeId, robot: NodeId, meant: str) -> Label | None:
         """What this robot's pick takes from the station now, if it was ordered for the task `meant`."""
         parcels, belt = self._parcels, self._parcels.belts[induct]
@@ -51,7 +61,7 @@ class Picks:
         if induct in self.stands:
             return head
         gates = self._lifts.open_to(robot, induct)
-        task = meant if meant in gates else next((one for one in gates if one in belt), meant)
+        task = next((one for one in gates if one in belt), meant)
         has_come = task in belt or (induct, task) in parcels.passed
         is_presented = task in self.presented.get(induct, self._lifts.awaited)
         if self.withdraws(induct) and not (has_come and is_presented):

@@ -1,7 +1,8 @@
 """Which parcel may go to which robot in a berth. The auctioneer chooses, but only among these pairs.
 
 A robot must have all that the parcel's task requires, and on a first-in, first-out belt the parcel must be
-the head. A strategy that names any other pair is overruled, and is asked again a moment later.
+the head. At a blind stand the robot must be able to identify it (`blind_stand.py`).
+A strategy that names any other pair is overruled, and is asked again a moment later.
 While a parcel is urgent (`ranking.py`), each robot is proposed only for the first that it can take.
 A robot that has a parcel already is filled before any emptier one is given another (`filling.py`).
 """
@@ -19,7 +20,6 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
 
 _AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the whole fleet
-_ORDER_ARRIVES_S = 4.0  # two round trips, if its hold has to be renewed
 
 
 class Pairing:
@@ -44,18 +44,27 @@ class Pairing:
         """The auctioneer has been overruled, and is not asked again before this."""
 
     def allows(self, task: str, robot: NodeId) -> bool:
-        return self._can_leave(task) and self._context.capabilities.meets(
-            robot, self._queue.parcels[task].requires
-        )
+        if not self._can_leave(task) or self.lacks_a_reader(robot, task):
+            return False
+        parcel = self._queue.parcels[task]
+        return self._context.capabilities.meets(robot, parcel.requires) and not parcel.is_kept_from(robot)
+
+    def lacks_a_reader(self, robot: NodeId, task: str) -> bool:
+        """Whether nothing would show that this robot in a berth has got this very parcel."""
+        waiter = self._berths.robots.get(robot)
+        return waiter is not None and not waiter.identifies(task) and self._queue.stand.needs_a_reader
 
     def has_a_parcel_for(self, robot: NodeId) -> bool:
         return any(self.allows(task, robot) for task in self._queue.parcels)
 
     def may_load(self, now: float, robot: NodeId) -> bool:
-        """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
-        its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
-        is_ordered = any(one.lasted_s < _ORDER_ARRIVES_S for one in its_loadings)
-        return not is_ordered and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
+        """A robot has at most one loading in doubt at a belt. A belt knows which vehicle picks, but not which
+        order that vehicle is carrying out, so with two it could hand out the wrong parcel."""
+        is_free = self._loading_of(robot) is None
+        return is_free and self.has_a_parcel_for(robot) and self._filling.may_load(robot, now)
+
+    def _loading_of(self, robot: NodeId) -> Loading | None:
+        return next((loading for loading in self._in_doubt.values() if loading.robot == robot), None)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
         """A parcel could leave, but this robot can take none, so one that can may be waiting behind it.
@@ -64,7 +73,9 @@ class Pairing:
         """
         if loading := self._in_doubt.get(self._head.task or ""):
             return loading.robot != robot and loading.lasted_s > self._context.handling_s
-        return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
+        is_stuck = (own := self._loading_of(robot)) is not None and own.is_stuck(self._context.handling_s)
+        can_take_none = is_stuck or not self.has_a_parcel_for(robot)
+        return can_take_none and any(map(self._can_leave, self._queue.parcels))
 
     def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:
         most = max(self._berths.robots[robot].aboard for robot in robots)
