@@ -5,6 +5,7 @@ anything from perfect to none, and berths may be blocked for a while. On half of
 """
 
 import dataclasses
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -28,6 +29,12 @@ _FASTEST_M_S = 2.0  # the plain cases' vehicles are faster than real ones
 _SLOW_M_S = 1.0
 _LEAST_CREEP_M_S = 0.1
 _DRAIN_S = 1800.0  # a vehicle whose plan is not confirmed takes five minutes for 50 m
+
+
+def with_scanner_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
+    """These seeds, and one of this kind for every sixteenth plain one, since each takes long."""
+    chosen = (seed for seed in plain if seed % 16 == 13 and 0 <= seed < len(SCANNER_SEEDS))
+    return [*seeds, *(SCANNER_SEEDS[seed - seed // 16 % 2] for seed in chosen)]  # odd ones may be replanned
 
 
 def is_replanned_with_scanners(seed: int, case: Case) -> bool:
