@@ -6,6 +6,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import await_pruning, end
+from tests.ledger.test_changed_sites import retire
 from tests.ledger.test_checkpoints import phase, saved_since_the_backup
 from tests.ledger.test_slow_replica import SlowDiskSite
 from tests.ledger.write_offs import read
@@ -97,6 +98,35 @@ def test_an_operator_dismisses_the_alarm_of_a_move_and_no_task_ends(stations):
     assert site.outcome("p") == "delivered"
 
 
+@pytest.mark.parametrize(
+    ("words", "outcome"), [(["moved"], "induct_retired"), (["lost", "moved"], "unconfirmed")]
+)
+def test_a_move_leaves_no_task_in_doubt_and_takes_away_no_doubt_of_a_restore(words, outcome):
+    """Bug 4245."""
+    site = FakeSite(6, robots=0)
+    site.run(5)
+    assert site.submit("p") is StatusCode.SAVED
+    for word in words:
+        move(site)
+        assert site.ask(HOME, {"moved": "dismiss_restore", "lost": "accept_loss"}[word]).code is StatusCode.OK
+    assert site.outcome("p") == "waiting"
+    site.crash(HOME)
+    assert retire(site, HOME, HOME + 1).code is StatusCode.OK
+    site.run(60)
+    assert site.outcome("p", HOME + 1) == outcome
+
+
+def test_an_acceptance_from_before_the_loss_came_to_light_is_to_be_repeated():
+    """Bug 4243."""
+    site = saved_since_the_backup(FakeSite(3, robots=0))
+    for node in site.hardware:
+        site.crash(node, "copy", for_s=0 if node == HOME else 0.5)
+    site.run(0.1)
+    assert (site.ask(HOME, "accept_loss").code, phase(site)) == (StatusCode.UNAVAILABLE, "lost")
+    accept(site)
+    assert phase(site) == "serving"
+
+
 @pytest.mark.parametrize("stations", [1, 6])
 @pytest.mark.parametrize("witness", ["keepers", "stamp"])
 def test_a_dismissal_takes_no_other_doubt_away(stations, witness):
@@ -151,6 +181,20 @@ def test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarte
     accept(site)
     show(site, last)
     assert (site.submit("q"), phase(site)) == (StatusCode.SAVED, "serving")
+
+
+def test_a_stamp_proves_a_loss_after_a_new_ledger_has_saved_tasks_and_restarted():
+    """Bug 2371. Each ledger counts from a random start, so the stamp may be below the new numbers."""
+    site = FakeSite(1, robots=0)
+    for _ in range(8):
+        end(site, "p")
+        last = stamp(site)
+        power_cut(site, "empty")
+        end(site, "new")
+        power_cut(site, "kept")
+        show(site, last)
+        assert (read(site, HOME, "p"), phase(site)) == ("UNAVAILABLE", "lost")
+        power_cut(site, "empty")
 
 
 def test_the_stamp_of_a_201_bears_witness_after_every_disk_is_lost():
