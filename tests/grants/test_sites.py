@@ -41,6 +41,7 @@ def test_an_owner_whose_radio_is_mute_grants_through_the_second_nearest_station(
 def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
     site = SiteOfCrossings()
     assert site.run(20, site.all_grant)
+    site.simulation.physics.stopping_share = 0.0  # so that the dead ones stand on middles
     site.suffer("crash", range(4))
     pilots = [site.node(robot)._vehicle._chassis.pilot for robot in range(4, 8)]
 

@@ -89,7 +89,7 @@ class ChassisVehicle:
     def fault(self) -> VehicleFault | None:
         """What keeps the vehicle from working, for the robot's reports."""
         fault = self._fault_finder.fault() if self._fault_finder else None
-        if fault not in (None, VehicleFault.IGNORES_TURNS):
+        if fault is not None:
             return fault
         if self.end.is_refused:
             return VehicleFault.STAND_IN
@@ -97,7 +97,7 @@ class ChassisVehicle:
             return VehicleFault.LIFT_GIVEN_UP
         if self._file.is_failing:
             return VehicleFault.DECK_FILE
-        return VehicleFault.ORDERED_TO_PAUSE if self._pausable.is_held else fault
+        return VehicleFault.ORDERED_TO_PAUSE if self._pausable.is_held else None
 
     def wake(self) -> None:
         """For the chassis's driver: it has news, or wants to be asked."""

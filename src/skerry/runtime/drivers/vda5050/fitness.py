@@ -1,7 +1,6 @@
 """What keeps a vehicle from sharing a floor by its scanner alone (docs/scanners.md), and what to do then."""
 
 from collections.abc import Iterator
-from math import inf
 
 from skerry.floors.floor import Floor
 from skerry.model.safe_speeds import SafeSpeeds
@@ -29,14 +28,18 @@ def unfitness(sheet: Factsheet, speeds: SafeSpeeds, floor: Floor) -> Iterator[st
             f"its speedMin is {body.speed_min:g}, and it has to keep to {least_m_s:.2f} m/s. "
             "Lower equipment.scanner.top_m_s, or widen its fields"
         )
+    if (
+        0
+        < (side_m := min(filter(None, (body.width, body.length)), default=0))
+        < scanner.smallest_m - _ROUNDING
+    ):
+        yield f"it measures only {side_m:g} m. Lower equipment.scanner.least_body_m to that"
     if body.acceleration_max > speeds.accel_m_s2 + _ROUNDING:
         yield f"its accelerationMax is {body.acceleration_max:g}. Raise equipment.accel_m_s2 to that"
     if 0 < (brake := abs(body.deceleration_max)) < scanner.brake_m_s2:
         yield f"its decelerationMax is {brake:g}. Lower equipment.scanner.brake_m_s2 to that"
     if (size_m := max(body.width, body.length)) > scanner.body_m:
         yield f"it measures {size_m:g} m. Raise equipment.scanner.body_m to that"
-    if (size_m := min(filter(None, (body.width, body.length)), default=inf)) < scanner.smallest_m - _ROUNDING:
-        yield f"it measures only {size_m:g} m. Lower equipment.scanner.least_body_m to that"
     for edge in floor.tracks.edges if floor.tracks else ():
         if not edge.is_gone and (edge.orientation or edge.orientation_type == "GLOBAL"):
             yield (
