@@ -12,9 +12,11 @@ from skerry.model.errors import BadInput
 from skerry.model.scanner import Scanner
 from skerry.site_plan import describe, successor
 from skerry_testbed.fuzz import trial
+from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from skerry_testbed.world.scenario import RadioSpec
 from tests.admin.test_changing_rights import DRAFT, FIRST, with_settings
 from tests.known_issues import expect, known_issue
+from tests.world.floors import fleet_setup_of, open_rows
 
 
 def test_a_plan_that_lowers_the_top_speed_says_so():
@@ -31,6 +33,14 @@ def test_a_least_size_is_stated_only_once_every_node_can_read_it():
     assert successor(draft, [FIRST.plan]).crawls
     with pytest.raises(BadInput, match="least_body_m: it needs protocol level 2"):
         successor(draft, [replace(FIRST.plan, protocol_level=1)])
+
+
+def test_a_crawl_is_a_creep_also_where_a_long_field_would_allow_more_against_a_lane():
+    setup = fleet_setup_of(open_rows(12, 12), "fleet.robots = 1\n[traffic]\n[scanner]\nfront_m = 0.6")
+    limits = PilotedFleet(setup, RADIOS["none"]).robots[0].pilot._base.limits
+    creep_m_s = limits.speeds.creep().limit_m_s
+    assert limits.speeds.against_a_lane_m_s > 2 * creep_m_s
+    assert max(limit_m_s for _, limit_m_s in limits.step(65, 66).wary) == creep_m_s
 
 
 def test_a_slowest_speed_that_no_light_could_be_timed_for_is_refused():

@@ -11,7 +11,6 @@ from tests.world.floors import fleet_setup_of
 
 ROWS = ["." * 24, "......E" + "." * 17, *["." * 24] * 8, "......S.....S.....S.....", "." * 24, "." * 24]
 SCENARIO = """
-seed = 2
 duration_s = 200
 drain_s = 400
 fleet = { robots = 16, accel_m_s2 = 2, turn_s = 0.5 }
@@ -25,10 +24,11 @@ fault = [{ at_s = 5, kind = "mute", count = 5, for_s = 30, every_s = 31 }]
 
 
 @pytest.mark.full
-@known_issue(3482, "a vehicle beside the belt gets nowhere for 68 s")
+@known_issue(3482, "a vehicle beside the belt gets nowhere for over a minute")
 def test_none_of_them_stands_for_a_minute():
-    simulation = Simulation(fleet_setup_of(ROWS, SCENARIO), STRATEGY, MemoryWriter)
-    assert simulation.run()
-    flow = record_of(simulation.writer.history()).figures.flow
-    assert flow.delivered == flow.saved and not flow.contacts
-    expect(not flow.long_stands, "one stands for over a minute")
+    for seed in (3, 2, *range(4, 13)):  # only some show it, and any change of the pilots picks others
+        simulation = Simulation(fleet_setup_of(ROWS, f"seed = {seed}{SCENARIO}"), STRATEGY, MemoryWriter)
+        assert simulation.run()
+        flow = record_of(simulation.writer.history()).figures.flow
+        assert flow.delivered == flow.saved and not flow.contacts
+        expect(not flow.long_stands, f"with seed {seed}, one stands for over a minute")

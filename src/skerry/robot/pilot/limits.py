@@ -43,7 +43,8 @@ class Step(NamedTuple):
     creeping: Profile
     """With a confirmed plan, and no grant."""
     wary: Profile
-    """While robots may have different plans. Any rival may then be a lane, and have the main axis."""
+    """While robots may have different plans. Any rival may then be a lane, and have the main axis.
+    Another may even come out of an aisle that this plan lacks, so the whole step is a creep."""
     is_crossed: bool
     """It is a track, and another crosses or joins it within sight of its start."""
     crossing: Cell | None = None
@@ -152,7 +153,7 @@ class Limits:
             limit = self._ground.steps.limit.item(origin, self._ground.move(origin, goal))
             top_m_s = min(top_m_s, limit * self.floor.cell_m, self._round_a_bend_m_s(origin, goal))
         always, ungranted = [_Zone(0, length_m, top_m_s)], list[_Zone]()
-        unconfirmed = [_Zone(0, length_m, speeds.against_a_lane_m_s)]
+        unconfirmed = [_Zone(0, length_m, speeds.crawl_m_s)]
         rank, in_line = self._rank(origin, goal), self._in_line(origin, goal)
         crossing = self._crossing_for(origin, goal)
         for rival in self._rivals(origin, goal) if length_m >= LEAST_M else ():
