@@ -31,8 +31,8 @@ With no least size, a bend of 10° would also hide a body at 35 cm. So some leas
 
 ## What it costs
 
-COSTS
+The figures follow.
 
 ## What was run
 
-RUNS
+The counts follow.
