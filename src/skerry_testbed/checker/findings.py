@@ -1,8 +1,11 @@
 """What the checker says: for each promise, how much it judged and what it found."""
 
+from bisect import insort
+
 from msgspec import Struct
 
-EXAMPLES = 20
+EXAMPLES = 1000
+"""Far more than are ever shown, so that those which the fuzzer sets aside can't crowd another out."""
 
 
 class Violation(Struct, frozen=True):
@@ -27,8 +30,7 @@ class Finding(Struct):
 
     def add(self, clause: str, t: float, task: str | None, story: str) -> None:
         self.broken += 1
-        self.violations.append(Violation(self.promise, clause, float(t), task, story))
-        self.violations.sort(key=lambda violation: violation.t)
+        insort(self.violations, Violation(self.promise, clause, float(t), task, story), key=lambda one: one.t)
         del self.violations[EXAMPLES:]
 
     @property

@@ -20,6 +20,7 @@ from skerry_testbed.fuzz.distant_cases import with_distant_cases
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
+from skerry_testbed.fuzz.scanner_cases import with_scanner_cases
 from skerry_testbed.fuzz.solid_cases import with_solid_cases
 from skerry_testbed.fuzz.stand_cases import with_slips, with_stands
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
@@ -68,7 +69,7 @@ def fuzz(
     Seeds from 30,000,000 to 30,999,999 have solid robots on random floors, and one is run for every two.
     The million from 32,000,000 have them while the plan changes, and one is run for every eight.
     Seeds from 35,000,000 to 35,999,999 have random LIF layouts.
-    Those from 37,100,000 to 37,999,999 have vehicles with only a scanner, and are run only if asked for.
+    Those from 37,100,000 to 37,999,999 have vehicles with only a scanner, and one is run for every sixteen.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     The ten million from 140,000,000 have late parcels and lost belt files, and one is run for every four.
@@ -98,6 +99,7 @@ def fuzz(
         chosen_seeds = with_chutes(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
         chosen_seeds = with_solid_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_scanner_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_belt_cases(chosen_seeds, range(first, first + seeds))

@@ -4,10 +4,10 @@ They have the faults of `transfer_nemesis` too. Either every vehicle has a load 
 gate's sensor, since a site with neither has said that it trusts its vehicles. A parcel falls in a running
 drop only at a chute with a sensor: at any other, that looks just like its delivery.
 
-A parcel that is struck can't be delivered as promised, so `is_owed` judges it. All others are judged as ever.
+A parcel that is struck can't be delivered as promised, so `owed` judges it. All others are judged as ever.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 from skerry.model.node_names import Kind, NodeId, kind_of
@@ -16,6 +16,7 @@ from skerry.transfer.hardware import Lift
 from skerry_testbed.checker import Violation
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
+from skerry_testbed.history import History, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.failpoints import Port
 from skerry_testbed.sim.timeline import ms_of
@@ -24,6 +25,8 @@ from skerry_testbed.world.hardware import Sensors
 DECK_SEEDS = range(1_200_000_000, 1_300_000_000)
 
 _OWED = ("no outcome", "lost", "not final", "twice", "misnamed")
+_TAKEN_OFF_S = 120.0
+_CAME = "came on with another"
 
 
 def with_deck_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
@@ -32,11 +35,21 @@ def with_deck_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
     return [*seeds, *(DECK_SEEDS[seed // 4] for seed in chosen)]
 
 
+def owed(violations: Sequence[Violation], history: History) -> Iterator[Violation]:
+    """A struck parcel's task still ends, once and for all, and reads `delivered` only if it was.
+    It goes down a wrong chute only if it lay on top of another."""
+    notes = [note.fields for note in history.of(events.Note) if note.what == "struck"]
+    struck, seconds = {one["task"] for one in notes}, {one["task"] for one in notes if one["how"] == _CAME}
+    for one in violations:
+        is_astray = one.clause == "wrong chute" and one.task not in seconds
+        if one.task not in struck or one.clause in _OWED or is_astray or "read as delivered" in one.story:
+            yield one
+
+
 class DeckNemesis(TransferNemesis):
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         super().attach(simulation, bound)
-        self.struck: set[str] = set()
-        self._seconds: set[str] = set()  # the parcels that came on with another
+        self._lifts: set[str] = set()  # that have had their chance of a fall
         self._share = self._rng.choice((0.05, 0.15, 0.3))
         simulation.physics.sticks = self._sticks
         simulation.physics.picks.comes_along = self._comes_along
@@ -48,19 +61,13 @@ class DeckNemesis(TransferNemesis):
         sensors = super().sensors(node)
         return sensors._replace(gate=True) if self._with_sensors < 1 else sensors
 
-    def is_owed(self, violation: Violation) -> bool:
-        """A struck parcel's task still ends, once and for all, and reads `delivered` only if it was.
-        It goes down a wrong chute only if it lay on top of another."""
-        if violation.task not in self.struck:
-            return True
-        if violation.clause == "wrong chute":
-            return violation.task not in self._seconds
-        return violation.clause in _OWED or "read as delivered" in str(violation)
-
     def touch(self, node: NodeId, port: Port) -> None:
-        if port == "Begun" and self._is_time_to_strike():
-            handling_ms = ms_of(self._simulation.fleet_setup.scenario.fleet.handling_s)
-            self._simulation.timeline.after(self._rng.randint(1, 1 + handling_ms), partial(self._shake, node))
+        simulation = self._simulation
+        if port == "Begun" and (lift := simulation.physics.lifts.latest(node)) not in self._lifts:
+            self._lifts.add(lift)
+            if self._is_time_to_strike():
+                within_ms = 2 * ms_of(simulation.fleet_setup.scenario.fleet.handling_s)
+                simulation.timeline.after(self._rng.randint(1, 1 + within_ms), partial(self._shake, node))
         super().touch(node, port)
 
     def _is_time_to_strike(self) -> bool:
@@ -84,14 +91,20 @@ class DeckNemesis(TransferNemesis):
         """No sensor watches a reject lane, so there a vehicle with none has to be believed."""
         if sticks := (lift.delivers or self._has_load_sensor(robot)) and self._is_time_to_strike():
             self._strike(label, "stayed on its deck")
+            self._simulation.timeline.after(ms_of(_TAKEN_OFF_S), partial(self._take_off, robot, label))
         return sticks
+
+    def _take_off(self, robot: NodeId, label: Label) -> None:
+        """A person does, if the vehicle has not got rid of it, and restarts the robot, as its log asks."""
+        if label in self._simulation.physics.parcels.aboard(robot):
+            self._simulation.physics.let_fall(robot, label, self._simulation.timeline.now)
+            self._restart(robot)
 
     def _comes_along(self, label: Label) -> bool:
         if comes := self._is_time_to_strike():
-            self._strike(label, "came on with another")
-            self._seconds.add(label.task)
+            self._strike(label, _CAME)
         return comes
 
     def _strike(self, label: Label, how: str) -> None:
-        self.struck.add(label.task)
+        self._simulation.writer.write(events.Note(label.induct, "struck", {"task": label.task, "how": how}))
         self.counts[f"deck: a parcel {how}"] += 1

@@ -21,7 +21,7 @@ from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, LOST_ORDER_SEEDS, BeltNemesis, LostOrderNemesis
 from skerry_testbed.fuzz.bundle_cases import BUNDLE_SEEDS, LEAST_SENSOR_SHARE, lender_of, with_positions
 from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, BrokenDropNemesis
-from skerry_testbed.fuzz.deck_cases import DECK_SEEDS, DeckNemesis
+from skerry_testbed.fuzz.deck_cases import DECK_SEEDS, DeckNemesis, owed
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, ArrivalNemesis
 from skerry_testbed.fuzz.drain_operator import DrainOperator
@@ -191,8 +191,8 @@ def run_trial(
         ]
         if seed in SLIP_SEEDS:
             violations = [one for one in violations if is_a_false_answer(one.clause, str(one))]
-        if isinstance(nemesis, DeckNemesis):
-            violations = list(filter(nemesis.is_owed, violations))
+        if seed in DECK_SEEDS:
+            violations = list(owed(violations, history))
         failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]
         failures += [Failure("needless wait", story) for story in confirmer.needless_waits(evidence)]
         for onlooker in (site_operator, nemesis.witness, nemesis.drains):

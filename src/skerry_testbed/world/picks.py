@@ -39,6 +39,7 @@ class Picks:
         self._lifts = lifts
         self._goes_by_head = goes_by_head
         self._put_down_at: dict[tuple[NodeId, str], float] = {}  # by stand and barcode
+        self._dragged: set[str] = set()
         self.stands: Container[NodeId] = ()
         self.withdraws: Callable[[NodeId], bool] = lambda induct: False
         self.presented: dict[NodeId, Container[str]] = {}
@@ -59,7 +60,10 @@ class Picks:
     def second(self, induct: NodeId) -> Label | None:
         """The parcel that a pick has dragged along, once its own has left the belt."""
         head = next(iter(self._parcels.belts[induct].values()), None)
-        return head if head and induct not in self.stands and self.comes_along(head) else None
+        if not head or induct in self.stands or not self.comes_along(head):
+            return None
+        self._dragged.add(head.task)
+        return head
 
     def found(self, induct: NodeId, robot: NodeId, meant: str) -> Label | None:
         """What this robot's pick takes from the station now, if it was ordered for the task `meant`."""
@@ -71,7 +75,7 @@ class Picks:
         task = next((one for one in gates if one in belt), meant)
         has_come = task in belt or (induct, task) in parcels.passed
         is_presented = task in self.presented.get(induct, self._lifts.awaited)
-        if self.withdraws(induct) and not (has_come and is_presented):
+        if task in self._dragged or (self.withdraws(induct) and not (has_come and is_presented)):
             return None
         if self._goes_by_head and task in gates and task in belt:
             return head
