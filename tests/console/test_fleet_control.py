@@ -6,7 +6,10 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from skerry.cli.plan_change import SiteChange
 from skerry.client import Client, Refused
+from skerry.client import Refused
+from tests.admin.test_mirrors_and_zones import run
 from tests.console.browser import chromium_page
 from tests.runtime.bench import SKERRY, bench, eventually, skerry
 
@@ -71,6 +74,20 @@ def test_a_place_keeps_its_name_until_it_is_resumed(site):
         assert refused.returncode == 1 and "the place aisle is paused" in refused.stdout
         hub.resume("aisle")
         eventually(lambda: command("plan", "apply", "--yes").returncode == 0)
+
+
+def test_a_pause_that_comes_after_the_check_outlasts_its_place_s_name(site, monkeypatch):
+    """Bug 3202."""
+    with Client(site.folder, patience_s=60) as hub:
+        monkeypatch.setattr(SiteChange, "_paused", lambda _: hub.pause("aisle") or ())
+        with site.editing("site") as plan:
+            plan["places"]["aisle-1"] = plan["places"].pop("aisle")
+        assert "3 of 3 stations" in run("plan", "apply", "--yes", "--site", site.folder)
+        assert site.insist("GET", "/v1/orders").json()["paused"] == ["aisle"]
+        hub.resume("aisle")
+        eventually(lambda: {*site.insist("GET", "/v1/orders").json()["places"]} == {"workshop", "aisle-1"})
+        with pytest.raises(Refused, match="no longer has the place aisle"):
+            hub.pause("aisle")
 
 
 def test_the_commands_name_a_robot_that_has_not_heard_and_a_pause_outlasts_every_restart(site):

@@ -44,7 +44,7 @@ def run(app: FastAPI, listener: socket.socket) -> None:
 
 def page_application(source: PageSource, **options: Any) -> FastAPI:
     """`options` are FastAPI's."""
-    app = new_app(openapi_url=None, **options)
+    app = new_app(**options)
     app.state.source = source
     app.add_exception_handler(NotYet, _say_why_not_yet)
     app.include_router(_router)

@@ -68,6 +68,8 @@ def count_steps(free: NDArray[np.bool_], bars: Bars | None, goals: Sequence[tupl
     unseen[frontier] = False
     distance = 0
     while frontier.size:
+        if distance >= UNREACHABLE:
+            raise BadInput(f"the map has a way of {distance:,} cells or more: expected a smaller map")
         steps[frontier] = distance
         distance += 1
         reached = []

@@ -18,6 +18,7 @@ _LETTERS = f".@ESCP{ARROWS}"
 _SYNONYMS = {"G": ".", "T": "@", "O": "@", "W": "@"}  # MovingAI's ground, trees, out of bounds and water
 _HEADER_LINES = 4
 _MOST_MB = 32
+_MOST_CELLS = 4_000_000  # every robot keeps several numbers for each
 
 
 def read_map(path: Path) -> str:
@@ -35,6 +36,8 @@ def map_rows(text: str, source: str) -> list[str]:
         height, width = int(header["height"][0]), int(header["width"][0])
     except (KeyError, IndexError, ValueError):
         raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
+    if height * width > _MOST_CELLS:
+        raise BadInput(f"{source}: has {width:,} by {height:,} cells, expected at most {_MOST_CELLS:,} in all")
     rows = [row for _, row in numbered[_HEADER_LINES:]]
     if len(rows) != height or not rows:
         raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")

@@ -47,8 +47,7 @@ def new_app(dependencies: Sequence[Any] = (), **options: Any) -> FastAPI:
     """
     errors = (HTTPException, RequestValidationError, BadInput, ClientDisconnect)
     return FastAPI(
-        docs_url=None,  # both viewers of the OpenAPI document load from a CDN
-        redoc_url=None,
+        openapi_url=None,  # its route would ignore a query, and its two viewers load from a CDN
         redirect_slashes=False,
         dependencies=[*dependencies, Depends(refuse_unused_query)],
         exception_handlers=dict.fromkeys(errors, _as_problem),

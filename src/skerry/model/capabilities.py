@@ -11,16 +11,17 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
+from skerry.model.tasks import REQUIREMENT_BYTES
 
 CAPABILITIES_MAX = 8
 """A site has at most so many at a time, so that a mask is one byte."""
 
-CAPABILITY_PATTERN = "[a-z][a-z0-9_-]{0,19}"
+CAPABILITY_PATTERN = f"[a-z][a-z0-9_-]{{0,{REQUIREMENT_BYTES - 1}}}"
 
 
 def check_capability(name: str) -> str:
     if not re.fullmatch(CAPABILITY_PATTERN, name):
-        form = "up to 20 small letters, digits, - and _"
+        form = f"up to {REQUIREMENT_BYTES} small letters, digits, - and _"
         raise BadInput(f"{name[:80]!r}: expected a capability's name of {form}, such as oversize")
     return name
 

@@ -11,7 +11,8 @@ Area = tuple[float, float, float, float]
 
 @dataclass(slots=True)
 class StandingOrders:
-    places: Mapping[str, Area] = field(default_factory=dict)  # those that the plan names
+    places: Mapping[str, Area] = field(default_factory=dict)  # those that the plan names, or has named
+    former_places: Collection[str] = ()  # of those, the ones that take no new order
     has_a_pause: bool = False  # of the fleet, or of any place
     fleet_is_paused: bool = False
     paused_cells: Collection[Cell] = ()  # those of the paused places

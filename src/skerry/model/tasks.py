@@ -78,7 +78,7 @@ EJECTS_MAX = 8
 DESTINATION_BYTES = 64
 """In UTF-8. This limit and the two below let a row fit one wire message."""
 REQUIRES_MAX = 4
-REQUIREMENT_BYTES = 16
+REQUIREMENT_BYTES = 20
 
 
 class TaskRequest(Struct, frozen=True):

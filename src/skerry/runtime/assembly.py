@@ -208,7 +208,7 @@ class Assembly:
             assert isinstance(vehicle, PilotedVehicle | BodilessVehicle)
             node.beacons = beacons
             vehicle.listen_to(beacons)
-        node.orders.on_change = vehicle.wake
+        node.orders.on_change, self.exchange.is_in_a_transfer = vehicle.wake, node.is_in_a_transfer
         self._relay_orders(node.orders.relay, radio)
         return node, vehicle
 
@@ -319,7 +319,8 @@ class Assembly:
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.load_positions = self._unpacked.load_positions
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
-        context.orders.places = settings.places or {}
+        context.orders.former_places = former = self.signed.plan.former_places or {}
+        context.orders.places = {**(settings.places or {}), **former}
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
         self._own_keyring = keyring

@@ -171,6 +171,8 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     has_had_zones: bool = False
     first_format: int = 0  # that of the site's first plan; 0 if that was before version 0.4.0
     crawls: bool = False  # vehicles with scanners have no rights, since those are changing (see `rights.py`)
+    # Places that were removed or renamed, the latest first. A pause of one holds. It needs protocol level 2.
+    former_places: Mapping[str, Area] | UnsetType = UNSET
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""

@@ -69,7 +69,7 @@ def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:
         if request.scope["path"] != "/" and not hmac.compare_digest(given, authorization):
             raise HTTPException(401, "send the token from endpoints.json as 'Authorization: Bearer TOKEN'")
 
-    app = new_app(openapi_url=None, dependencies=[Depends(check_token)])
+    app = new_app(dependencies=[Depends(check_token)])
 
     @app.get("/")
     async def greet() -> Response:

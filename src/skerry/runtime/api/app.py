@@ -49,7 +49,6 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         description="Submit parcels to the station on whose belt they lie, and follow them to their outcome.",
         generate_unique_id_function=lambda route: route.name,
         dependencies=[Depends(refuse_unused_body)],
-        openapi_url=None,  # the framework's own route would ignore a query
     )
     app.state.backend, app.state.metrics = backend, metrics
     app.state.batch_turns = asyncio.Semaphore(batch_routes.AT_ONCE)

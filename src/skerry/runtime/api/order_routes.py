@@ -7,6 +7,7 @@ from fastapi import APIRouter, Path
 from pydantic import BaseModel, ConfigDict, Field
 
 from skerry.api_schema import Dispatch, Done, FleetOrders
+from skerry.model.tasks import StatusCode
 from skerry.fleet_orders.places import PLACE_PATTERN, place_at
 from skerry.fleet_orders.subjects import digest_of
 from skerry.model.node_names import id_of, name_of
@@ -29,7 +30,9 @@ class NamedPlace(BaseModel):
 
 def orders_of(backend: Backend) -> FleetOrders:
     orders, context = backend.station.requests.orders, backend.context
-    pauses, places = orders.pauses(), context.orders.places
+    pauses = orders.pauses()
+    gone = {*context.orders.former_places} - pauses.keys()
+    places = {name: area for name, area in context.orders.places.items() if name not in gone}
     sent = [
         Dispatch(
             robot=name_of(state.node),
@@ -45,12 +48,19 @@ def orders_of(backend: Backend) -> FleetOrders:
         fleet_is_paused="" in pauses,
         paused=sorted(filter(None, pauses)),
         sent=sent,
-        places=dict(places),
+        places=places,
         digest=digest_of(pauses.values()),
     )
 
 
+def _require_in_plan(backend: Backend, place: str) -> None:
+    if place in backend.context.orders.former_places:
+        require(StatusCode.INVALID, f"the site's plan no longer has the place {place}")
+
+
 async def _set_paused(backend: Backend, place: str, on: bool, stamp: str) -> Done:
+    if on and place not in orders_of(backend).paused:  # a repeat must not be refused
+        _require_in_plan(backend, place)
     answer = await backend.runner.ask(partial(backend.station.requests.pause, place, on, stamp=stamp))
     require(answer.code, answer.detail)
     what = f"the place {place}" if place else "the fleet"
@@ -96,6 +106,7 @@ async def send_robot(backend: GivenBackend, name: RobotName, to: NamedPlace, sta
 
     409: the place has no room left.
     """
+    _require_in_plan(backend, to.place)
     answer = await backend.runner.ask(
         partial(backend.station.requests.send, id_of(name), to.place, stamp=stamp)
     )
