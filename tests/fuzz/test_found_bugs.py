@@ -282,6 +282,8 @@ def test_a_loading_that_was_put_off_ends_no_robot_only_after_no_robot_s():
     config = replace(HASTY, induct={**HASTY.induct, "standstill_max_s": 60.0, "no_robot_s": 300.0})
     setup = fleet_setup_of(["E.E" + "." * 200 + "S"], toml, [(0, 0)])
     simulation = Simulation(setup, STRATEGY, MemoryWriter, config, OrderLostForAWhile())
+    behind = simulation.load.arrivals[-1]  # the robot may not have it, and would wait two minutes for it
+    simulation.timeline.after(1500, lambda: simulation.client.cancel(behind, 1.5))
     simulation.run()
     history = simulation.writer.history()
     put_off = history.of(events.Agreed)[0].task
