@@ -6,8 +6,11 @@ from click.testing import CliRunner
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry
-from skerry.model.capabilities import with_bits
+from skerry.induct.saving.validation import fault_in_route
+from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput
+from skerry.model.node_names import Kind
+from skerry.model.tasks import Redirect
 from skerry.site_plan import describe
 from tests.runtime.bench import MAP
 
@@ -51,3 +54,11 @@ def test_init_refuses_a_bad_capability_before_it_writes_anything(tmp_path, optio
     with pytest.raises(BadInput, match=said):
         run("init", MAP, "--out", tmp_path, *(f"--capability={option}" for option in options))
     assert not any(tmp_path.iterdir())
+
+
+def test_a_task_can_require_the_longest_name_that_a_robot_can_be_given():
+    """Bug 4079."""
+    name = check_capability("hazardous-material-2")
+    assert fault_in_route(Redirect((Kind.EJECT,), requires=(name,))) is None
+    with pytest.raises(BadInput):
+        check_capability(name + "x")

@@ -8,7 +8,6 @@ from playwright.sync_api import expect
 
 from skerry.cli.plan_change import SiteChange
 from skerry.client import Client, Refused
-from skerry.client import Refused
 from tests.admin.test_mirrors_and_zones import run
 from tests.console.browser import chromium_page
 from tests.runtime.bench import SKERRY, bench, eventually, skerry

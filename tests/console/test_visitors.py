@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import httpx
+from fastapi import FastAPI
 
 from skerry.client import Reply
 from skerry.console import site_server
@@ -106,3 +107,11 @@ def test_a_repeated_redirect_of_a_delivered_parcel_is_not_called_a_cancel(monkey
     door._view.labels = NO_LABELS
     answer = door._carry_out(site_server._Redirect("P", "induct-0", 1, "eject-1"), "token", "stamp")
     assert b"P is delivered." in answer.body
+
+
+def test_no_server_uses_the_framework_s_deprecated_settings_for_its_viewers(monkeypatch):
+    """Bug 4089. From FastAPI 0.174 on, each of them puts a warning into the log."""
+    monkeypatch.setattr("skerry.http_server.application.FastAPI", framework := MagicMock(wraps=FastAPI))
+    paths = {getattr(route, "path", "") for route in page_application(None).routes}
+    assert not {"docs_url", "redoc_url"} & framework.call_args.kwargs.keys()
+    assert not {"/docs", "/redoc", "/openapi.json"} & paths

@@ -66,3 +66,17 @@ def test_tiles_keep_their_arrows_and_parking_cells():
 def test_a_place_that_cannot_be_reached_or_left_is_named(row, message):
     with pytest.raises(BadInput, match=message):
         parse_floor(map_text([row]))
+
+
+@pytest.mark.parametrize(
+    ("text", "said"),
+    [
+        (map_text(["E" + "." * 66_000 + "S"]), "a way of 65,535 cells or more"),
+        ("type octile\nheight 5000\nwidth 5000\nmap\n", "expected at most 4,000,000"),
+    ],
+    ids=["long", "large"],
+)
+def test_a_map_that_is_too_large_is_refused(text, said):
+    """Bug 4083."""
+    with pytest.raises(BadInput, match=said):
+        parse_floor(text)

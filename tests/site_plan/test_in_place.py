@@ -1,9 +1,10 @@
 """A change forgets nothing: nodes adopt a plan while they run. These stories are on virtual time."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.node_names import id_of, name_of
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.model.telemetry import SILENT_AFTER_S
 from skerry_testbed.history import events
 from skerry_testbed.sim.fleet import ConfigOverrides
@@ -125,3 +126,22 @@ def test_a_carrier_that_is_removed_while_it_waits_for_its_unload_permit_leaves_n
     site.apply(name_of(handover.robot))
     site.run(200)
     assert site.read("P").status.reason == "carrier_lost"
+
+
+def test_a_robot_finishes_its_lift_before_it_restarts_for_a_plan():
+    """Bug 4248. The robot gets the plan, with another size of frames, as its pick begins."""
+    site = Site("EEE..S.S")
+    robot, testbed = site.simulation.hosts[0], site.deployment.site
+    site.simulation.hosts[HOME].call(
+        lambda station, now: station.requests.submit(TaskRequest("P", EJECT), now, lambda _: None)
+    )
+    while not history(site, events.Handover):
+        site.run(0.05)
+    site.run(0.5)
+    settings, before = testbed.draft.settings, robot.node
+    testbed.draft = testbed.draft._replace(settings=replace(settings, radio=replace(settings.radio, mtu=900)))
+    site.apply()
+    site.run(2)
+    assert robot.node is before
+    site.run(3)
+    assert robot.node not in (None, before)

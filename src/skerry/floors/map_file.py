@@ -37,7 +37,9 @@ def map_rows(text: str, source: str) -> list[str]:
     except (KeyError, IndexError, ValueError):
         raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
     if height * width > _MOST_CELLS:
-        raise BadInput(f"{source}: has {width:,} by {height:,} cells, expected at most {_MOST_CELLS:,} in all")
+        raise BadInput(
+            f"{source}: has {width:,} by {height:,} cells, expected at most {_MOST_CELLS:,} in all"
+        )
     rows = [row for _, row in numbered[_HEADER_LINES:]]
     if len(rows) != height or not rows:
         raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")

@@ -7,11 +7,10 @@ from fastapi import APIRouter, Path
 from pydantic import BaseModel, ConfigDict, Field
 
 from skerry.api_schema import Dispatch, Done, FleetOrders
-from skerry.model.tasks import StatusCode
 from skerry.fleet_orders.places import PLACE_PATTERN, place_at
 from skerry.fleet_orders.subjects import digest_of
 from skerry.model.node_names import id_of, name_of
-from skerry.model.tasks import BARE
+from skerry.model.tasks import BARE, StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.request_bodies import RobotName, Stamp
