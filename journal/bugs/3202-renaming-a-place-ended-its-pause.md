@@ -14,5 +14,7 @@ Carrying the pause over to the new name was dropped on paper. A plan doesn't say
 ## Test
 `test_a_place_keeps_its_name_until_it_is_resumed` in `tests/console/test_fleet_control.py`.
 
-## What is left
-A pause that is given in the seconds between that check and the plan's arrival ends with the name.
+## What was left
+A pause that came between that check and the plan's arrival still ended with the name. From protocol level 2 on, a plan keeps the places that it has lost, as it does labels. Such a place takes no new order, but its pause holds until it is resumed. Places and former places are 256 at most, and the oldest give way.
+Refusing pauses during a vote was dropped on paper, since an abandoned vote would then bar them.
+The test is `test_a_pause_that_comes_after_the_check_outlasts_its_place_s_name`.

@@ -76,6 +76,7 @@ class Bench:
             *(f"--host={host}" for host in hosts or [self.host]),
             *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
             *("--accept", "single-copy") * (inducts == 1),
+            *("--accept", "plain-http") * (not self.host.startswith("127.")),
         )
         assert made.returncode == 0, made.stderr
         self._open(folder)

@@ -135,9 +135,8 @@ def test_a_robot_finishes_its_lift_before_it_restarts_for_a_plan():
     site.simulation.hosts[HOME].call(
         lambda station, now: station.requests.submit(TaskRequest("P", EJECT), now, lambda _: None)
     )
-    while not history(site, events.Handover):
+    while not robot.node._reported.handling:
         site.run(0.05)
-    site.run(0.5)
     settings, before = testbed.draft.settings, robot.node
     testbed.draft = testbed.draft._replace(settings=replace(settings, radio=replace(settings.radio, mtu=900)))
     site.apply()

@@ -2,12 +2,15 @@
 
 from copy import copy
 
+import pytest
+
 from tests.induct.fake_site import EJECT
 from tests.transfer.tracking_site import TrackingSite
 
 
-def test_a_restart_for_a_new_plan_waits_for_what_the_chutes_sensor_shows(monkeypatch):
-    """Bug 1801."""
+@pytest.mark.parametrize("robot_is_heard", [True, False])
+def test_a_restart_for_a_new_plan_waits_for_what_the_chutes_sensor_shows(monkeypatch, robot_is_heard):
+    """Bugs 1801 and 4247. A robot that has the new plan already is not heard on the old."""
     site = TrackingSite(monkeypatch, robots=1, counts=True, settings={})
     site.run(70)
     fetched = []
@@ -20,7 +23,13 @@ def test_a_restart_for_a_new_plan_waits_for_what_the_chutes_sensor_shows(monkeyp
     context = site.nodes[EJECT]._context
     context.plan_port = copy(context.plan_port)
     context.plan_port.adopt = adopt
-    site.once(EJECT, "Begun", lambda site: fetched.append(lambda: site.restart(EJECT)))
+
+    def spread(site):
+        fetched.append(lambda: site.restart(EJECT))
+        if not robot_is_heard:
+            site.at(site.now + site.nodes[EJECT]._context.handling_s * 0.8, lambda: site.silence(20))
+
+    site.once(EJECT, "Begun", spread)
     site.submit("P")
     outcome = site.follow("P", for_s=200)
     assert site.places["P"] == "eject-0" and not fetched

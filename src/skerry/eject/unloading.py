@@ -371,10 +371,11 @@ class Unloading:
         return label in tried and len(tried) > 1
 
     def is_the_only_witness(self, now: float) -> bool:
-        """Of a drop that is under way, which a restart of this station would leave `unconfirmed`."""
+        """Of a drop that has no receipt yet, which a restart of this station would leave `unconfirmed`."""
         return any(
-            doubt.needs_the_sensor and now < doubt.usual_until and self._chute.lacks(label.task)
+            self._chute.lacks(label.task) or ParcelEvidence.SEEN in self._chute.evidence(label.task)
             for label, doubt in self.doubts.items()
+            if doubt.needs_the_sensor and now < doubt.usual_until + _UNREAD_S
         )
 
     def is_unseen(self, label: Label) -> bool:
