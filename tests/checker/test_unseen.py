@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from skerry_testbed.history.events import Agreed, Drop, Note, OutcomeRead, Retire
+from skerry_testbed.history.events import Agreed, Drop, Note, OutcomeRead, Reopened, Retire
 from tests.checker.story import EJECT, INDUCT, Story
 from tests.checker.test_undeliverable import FOUR_REPLICAS, UNCONFIRMED, crashed, given_up, paused
 
@@ -68,7 +68,7 @@ def test_but_not_one_whose_robot_has_had_time_to_cancel_its_pick():
     assert (back_for(1), back_for(20)) == (set(), UNCONFIRMED)
 
 
-def test_only_a_lone_station_that_has_restarted_may_doubt_that_a_parcel_never_came():
+def test_a_restart_lets_a_station_doubt_that_a_parcel_never_came_only_if_alone_or_in_its_loading():
     def broken(*events):
         kept_off = Note(INDUCT, "never_comes", {"task": "a"}, t=1)
         return Story().saved().add(kept_off, given_up("unconfirmed", 60), *events).broken()
@@ -76,3 +76,5 @@ def test_only_a_lone_station_that_has_restarted_may_doubt_that_a_parcel_never_ca
     belt, restart = Note(INDUCT, "sensors", {"has": ["tracks"]}, t=0), crashed(INDUCT, 5, 6)
     assert not broken(belt, *restart)
     assert broken(belt) and broken(*restart) and broken(belt, *restart, FOUR_REPLICAS)
+    reopened = (*restart, FOUR_REPLICAS, Reopened("a", t=6))
+    assert not broken(belt, *reopened) and broken(*reopened)

@@ -38,7 +38,16 @@ from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
 from skerry_testbed.checker.promises.unseen import senses
-from skerry_testbed.history.events import Agreed, Handover, Note, OutcomeRead, Positions, Retire, Submit
+from skerry_testbed.history.events import (
+    Agreed,
+    Handover,
+    Note,
+    OutcomeRead,
+    Positions,
+    Reopened,
+    Retire,
+    Submit,
+)
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 NOTICE_S = 5.0  # for a station to hear that another is back
@@ -286,11 +295,15 @@ class UndeliverableCauses:
         return self._is_kept_off() and self._by - self._submit.t >= self._patience_s
 
     def may_have_come_and_gone(self) -> bool:
-        """It never came, but no sensor shows that it wasn't picked, and no mirror vouches for its row."""
+        """It never came, but no sensor shows that it wasn't picked, and no mirror vouches for its row.
+
+        None can if a crash has cut one of its loadings short, since that row names a carrier.
+        """
         induct = self._submit.induct
         restarted = any(one.kind == "crash" for one in self._outages.during(induct, self._submit.t, self._by))
-        is_alone = len(self._quorums.nodes) == 1
-        return restarted and is_alone and self.never_came() and not senses(self._evidence, induct, "gate")
+        reopened = (one.task for one in self._evidence.history.of(Reopened) if one.t <= self._by)
+        is_unvouched = len(self._quorums.nodes) == 1 or self._parcel.task in reopened
+        return restarted and is_unvouched and self.never_came() and not senses(self._evidence, induct, "gate")
 
     def _is_kept_off(self) -> bool:
         notes = (note for note in self._evidence.history.of(Note) if note.what == "never_comes")
