@@ -39,15 +39,20 @@ from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.shell_commands import with_command
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
-from skerry.net.dock import Dock, Grant
+from skerry.net.dock import Dock, Grant, Ready
 
 _RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
-_STUCK_S = 10.0  # a loading that is this late is named as a fault
-_LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
-_UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
+_LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to come back, is named as a fault
+_NAMED_S = 900.0  # a parcel that has ended unseen or wedged is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
+_NO_READER = (
+    "its stand can't tell which parcel {} would get, and loads nothing. Set load_id_is_barcode if the "
+    "vehicle reads barcodes, or run `skerry plan apply --accept blind-stand`"
+)
+_NOT_PICKED = "its parcel {} could not be picked by {}: free the parcel, or mend that lift"
+_WEDGED = "its parcel {} was given up, since two robots could not pick it: take it off the belt"
 _OUT_OF_ORDER = "its pick may have got another parcel"
 
 
@@ -75,6 +80,8 @@ class HandoverControl:
         self._chutes = chutes
         self._counted_at = inf
         self._unseen, self._unseen_at = "", -inf
+        self._wedged, self._wedged_at = "", -inf
+        self._refused = NOBODY  # the last robot in a berth, if it lacks the reader that the stand needs
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -127,18 +134,23 @@ class HandoverControl:
         return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
 
     def _hold_ups(self) -> Iterator[str]:
+        if self._refused != NOBODY and self.stand.needs_a_reader:
+            yield _NO_READER.format(name_of(self._refused))
+        for task, parcel in self.parcels.items():
+            if parcel.failed_robots:
+                yield _NOT_PICKED.format(barcode_of(task), name_of(parcel.failed_robots[-1]))
         for task, stop in self.asked_of_a_person().items():
             command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head="
             advice = "its sensors can't find a parcel: if you see it on the belt, run "
             yield with_command(advice, command, barcode_of(task), FAULT_CHARS)
         for task, one in self.doubts.items():
-            if one.waited_s >= self._context.handling_s + _STUCK_S or (
-                one.is_put_off and one.put_off_s >= _LONG_S
-            ):
+            if one.is_stuck(self._context.handling_s) or (one.is_put_off and one.put_off_s >= _LONG_S):
                 yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
             if max(parcel.seen_absent_s, parcel.missing_s or 0.0) >= _LONG_S:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
+        if self._wedged:
+            yield _WEDGED.format(barcode_of(self._wedged))
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
             why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
@@ -229,8 +241,9 @@ class HandoverControl:
     def withhold(self, eject: NodeId, on: bool) -> None:
         self._queue.withhold(eject, on)
 
-    def on_ready(self, robot: NodeId, speed_m_s: float, aboard: int, now: float) -> None:
-        self._berths.on_ready(robot, speed_m_s, aboard, now)
+    def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
+        self._berths.on_ready(robot, ready, now)
+        self._refused = robot if self._pairing.lacks_a_reader(robot, self._head.task or "") else NOBODY
 
     def sends_off(self, robot: NodeId, now: float, *, in_any_case: bool) -> bool:
         """Whether a robot that has a parcel is to leave. If so, it is given no other."""
@@ -256,8 +269,10 @@ class HandoverControl:
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
-        if now >= self._unseen_at + _UNSEEN_NAMED_S:
+        if now >= self._unseen_at + _NAMED_S:
             self._unseen = ""
+        if now >= self._wedged_at + _NAMED_S:
+            self._wedged = ""
         knows_drains = self._drains.catch_up()
         self._loadings.watch_for_a_cut(now)
         # A lost history may have called a loading off, and given its parcel to another robot.
@@ -268,6 +283,7 @@ class HandoverControl:
         self.undecided = False
         is_awaited = bool(self.robots) and self._queue.has_offers
         wake = self._head.watch(now, is_awaited=is_awaited, is_stopped=halted or self.hears_of_a_stop)
+        wake = min(wake, self._queue.await_first_answers(now, halted=halted))
         wake = wake if self.is_held else min(wake, self._start_loading(now, halted=halted))
         if self.doubts:
             return min(wake, max(now + TRANSFER_POLL_S, self._belt.quiet_until()))
@@ -324,9 +340,7 @@ class HandoverControl:
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
             is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
             return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
-        # A diversion stops a blind stand until a person comes, so only a plan that says "fifo" asks for one.
-        may_wait = self._context.hardware.is_fifo_unasked and self._belt.goes_by_order()
-        holds_up_the_rest = task == self._head.task and not (self.stand.is_held or may_wait)
+        holds_up_the_rest = task == self._head.task and not self.stand.is_held
         is_in_the_way = holds_up_the_rest and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])
@@ -400,6 +414,9 @@ class HandoverControl:
             self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
+            if loading.parcel.is_wedged:
+                self._wedged, self._wedged_at = loading.task, now
+                self._recorder.event("parcel_wedged", task=loading.task, remedy="take it off the belt")
 
     def _renumber_if_left_behind(self, loading: Loading, now: float) -> None:
         """A robot that has come back for a parcel, after it has taken others to a chute, begins a new trip.
