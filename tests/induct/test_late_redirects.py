@@ -6,11 +6,12 @@ import pytest
 
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.ports import Label
-from skerry.model.tasks import Redirect, StatusCode
+from skerry.model.tasks import Redirect, StatusCode, TaskRequest
 from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, Released
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
 from tests.induct.fakes import PowerCut
+from tests.ledger.test_changed_sites import cut
 
 
 def on_its_way(*ejects, **more):
@@ -27,6 +28,22 @@ def test_a_robot_with_an_old_label_gets_the_new_route():
     site.run(20)
     assert (site.went_down("p"), site.status("p").task_request.destination) == (MIDDLE, "YORK")
     assert site.ask(HOME, "redirect", "p", NEAR).code is StatusCode.CONFLICT
+
+
+@pytest.mark.parametrize(
+    "write", [("submit", TaskRequest("p", NEAR)), ("prioritise", "p", 9), ("cancel", "p")]
+)
+def test_no_write_is_answered_while_a_redirect_that_got_503_may_yet_act(write):
+    """Bug 4203."""
+    site = on_its_way(NEAR, inducts=6)
+    site.pause(0)
+    cut(site, site.inducts[3:])
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.UNAVAILABLE
+    assert site.ask(HOME, *write).code is StatusCode.UNAVAILABLE
+    assert site.outcome("p") == "picked_up"
+    site.parted.clear()
+    site.run(5)
+    assert site.ask(HOME, *write).status.task_request.eject == FAR
 
 
 def test_no_automatic_change_overrides_a_redirect():

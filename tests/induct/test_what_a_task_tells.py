@@ -7,7 +7,7 @@ import pytest
 from skerry.model.shell_commands import with_command
 from skerry.model.tasks import State
 from tests.contexts import FixedPlan
-from tests.induct.fake_site import FakeSite
+from tests.induct.fake_site import HOME, FakeSite
 from tests.runtime.transfer_site import Site
 
 
@@ -23,6 +23,18 @@ def test_a_belt_wait_ends_as_the_lift_begins(monkeypatch):
     site, task = delivered_task(monkeypatch)
     lift_s = site.nodes[task.induct]._context.handling_s
     assert lift_s >= 1 and task.picked_up_at - task.loading_began_at == pytest.approx(lift_s, abs=0.3)
+
+
+def test_a_pickup_that_its_station_has_missed_is_not_dated_by_the_restart(monkeypatch):
+    """Bug 4208."""
+    site = Site(monkeypatch)
+    site.submit("P")
+    site.run(60, until=lambda: site.places["P"] != "stand")
+    site.crash(HOME, for_s=3)
+    site.run(60, until=lambda: site.running(HOME))
+    site.run(2)
+    assert (site.status("P").state, site.status("P").picked_up_at) == (State.PICKED_UP, None)
+    assert site.follow("P") == ["delivered"] and site.status("P").picked_up_at is None
 
 
 def test_no_start_of_a_lift_is_stored_while_an_earlier_release_may_run(monkeypatch):

@@ -32,7 +32,7 @@ from skerry.induct.loading.pairing import Pairing
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import LIFT_MS_MAX, OutcomeKind, Row
+from skerry.model.ledger_rows import LIFT_MS_MAX, UNWATCHED_LIFT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext, Sight
 from skerry.model.requests import BERTHS_BLOCKED
@@ -439,7 +439,12 @@ class HandoverControl:
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
         if row.open:
-            is_timed = self._context.plan_port.protocol_level >= 2 and not loading.was_put_off
-            lift_ms = int(min(max(now - loading.lifting_at, 0.0) * 1000, LIFT_MS_MAX)) if is_timed else 0
+            lift_ms = _lift_ms(loading, now) if self._context.plan_port.protocol_level >= 2 else 0
             row = replace(row, picked_up_at=self._context.wall(), lift_ms=lift_ms)
         self._ledger.write(row)
+
+
+def _lift_ms(loading: Loading, now: float) -> int:
+    if loading.is_inherited:
+        return UNWATCHED_LIFT
+    return 0 if loading.was_put_off else int(min(max(now - loading.lifting_at, 0.0) * 1000, LIFT_MS_MAX))

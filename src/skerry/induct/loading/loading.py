@@ -84,6 +84,7 @@ class Loading:
     rank_s: float = inf  # the parcel's, when it was on offer
     trip: int = 0  # for its row
     lifting_at: float = inf  # when its vehicle was told to lift, if this sequencer has told it
+    is_inherited: bool = False  # it began before the station's start
     waited_s: float = 0.0  # for the vehicle's word
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it

@@ -76,7 +76,7 @@ class Loadings:
     def take_up(self, task: str, parcel: Parcel, robot: NodeId, now: float) -> None:
         """A loading that the belt has in doubt when the station starts."""
         if task not in self.in_doubt:
-            self._add(Loading(task, parcel, robot, 0.0, Stage.BOUND, now))
+            self._add(Loading(task, parcel, robot, 0.0, Stage.BOUND, now, is_inherited=True))
 
     def resume(self, row: Row, parcel: Parcel, now: float) -> None:
         """A loading that the ledger has, and that the belt has forgotten."""
@@ -85,7 +85,7 @@ class Loadings:
         if not resumed:
             self._belt.divert(row.task)
         stage = Stage.BOUND if resumed else Stage.LOST
-        self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now))
+        self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now, is_inherited=True))
 
     def on_new_epoch(self, epoch: int) -> None:
         if self._latest and self._epoch + 1 == self._ledger.header.evacuated_epoch == epoch - 1:

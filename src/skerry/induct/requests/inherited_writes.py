@@ -53,7 +53,7 @@ class InheritedWrites(Answering):
                 return next(answers) if held.role is role else None
 
             tell = self.stamps.marking(name.barcode, stamp, reply)
-            self._ask(now, tell, self._polled(poll), ReadEvidence(held, wanted))
+            self._ask(now, tell, self._polled(poll), ReadEvidence(held, wanted, is_write=True))
 
     def _answers_as_heir(
         self, held: HeldLedger, wanted: TaskId, change: Amendment | None, stamp: str | None

@@ -74,7 +74,7 @@ class TaskWrites(InheritedWrites):
         """
         barcode, ledger = task_request.barcode, self._own.ledger
         task = TaskId(barcode, task_request.attempt, self._context.me)
-        evidence, order = ReadEvidence(self._own, task), batch or SavingOrder([barcode])
+        evidence, order = ReadEvidence(self._own, task, is_write=True), batch or SavingOrder([barcode])
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
         since = self.stamps.latest if stamp in (None, BARE) else stamp
         chutes = ", ".join(map(str, task_request.route.chutes))
@@ -282,7 +282,8 @@ class TaskWrites(InheritedWrites):
         if (wanted := meant(barcode, attempt, ledger.owner, uid)) is None:
             reply(NO_SUCH_ID)
             return
-        evidence, once_committed = ReadEvidence(self._own, wanted), self.denials.for_this_client()
+        evidence = ReadEvidence(self._own, wanted, is_write=True)
+        once_committed = self.denials.for_this_client()
 
         def deny(sought: TaskId) -> TaskResponse | None:
             answer = without_a_row(self._own, sought)

@@ -38,7 +38,7 @@ from skerry.ledger.mirrored_outcomes import MirroredOutcomes
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
-from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.ledger_rows import UNWATCHED_LIFT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.model.requests import NumberedOutcome, Query, StandStop
@@ -374,7 +374,8 @@ def _status_of(
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
     has_had_a_carrier = row.picked or row.carrier != NOBODY or bool(row.permits)
-    picked_up_at = None if row.open and not row.shows_a_pickup else times.picked_up_at or None
+    is_dated = row.lift_ms != UNWATCHED_LIFT and (row.shows_a_pickup or not row.open)
+    picked_up_at = times.picked_up_at or None if is_dated else None
     overflow = None if row.wanted.overflow == NOBODY else row.wanted.overflow
     wanted = row.ejects, overflow, row.wanted.destination, row.requires
     return TaskStatus(

@@ -17,6 +17,8 @@ drops that row, and has to ask for it again.
 No answer shows a delivery before its times are decided (see `model.delivery_times`), another outcome while a
 write-off could take it back (see `ledger.final_outcomes`), or a task as waiting whose parcel is known to have
 been picked up (see `HandoverControl.is_out_of_date`).
+
+The answer to a write says that no earlier write will act any more. So it also waits for a proposed route.
 """
 
 from collections.abc import Iterable
@@ -51,13 +53,21 @@ _PROMISE_NOTHING = (StatusCode.UNAVAILABLE, StatusCode.STALE)
 class ReadEvidence:
     """For one request about one ledger. `about` is the name or id of its task, if it has only one."""
 
-    def __init__(self, held: HeldLedger, about: TaskId | None = None, *, with_earlier: bool = False) -> None:
+    def __init__(
+        self,
+        held: HeldLedger,
+        about: TaskId | None = None,
+        *,
+        with_earlier: bool = False,
+        is_write: bool = False,
+    ) -> None:
         self.held = held
         self.saved = False  # this request has written its task's row
         self.is_out_of_date = False  # the latest answer showed a row that is known to be old
         self._ledger = held.ledger
         self._about = about
         self._with_earlier = with_earlier  # the answer lists the barcode's earlier attempts too
+        self._is_write = is_write
         self._quorum_due = inf
         self._begin()
 
@@ -85,6 +95,8 @@ class ReadEvidence:
             return False
         if answer.code in _PROMISE_NOTHING or (self.saved and answer.code is StatusCode.SAVED):
             return True
+        if self._is_write and any(_may_yet_be_redirected(self._ledger.rows[task]) for task in tasks):
+            return False
         if not self._ledger.recovered or self._ledger.keepers_yet_to_vouch:
             return False
         if not self._ledger.header.epoch:  # its owner has yet to say whether it replaces a lost ledger
@@ -180,6 +192,10 @@ def _statuses_in(answer: Answer) -> Iterable[TaskStatus]:
     if isinstance(answer, TaskResponse):
         return (answer.status, *answer.earlier) if answer.status else answer.earlier
     return answer.tasks if isinstance(answer, TaskListing) else (one.status for one in answer.outcomes)
+
+
+def _may_yet_be_redirected(row: Row) -> bool:
+    return row.proposed is not None and row.open and not row.void
 
 
 def _shown(row: Row) -> tuple[object, ...]:
