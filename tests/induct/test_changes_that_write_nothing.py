@@ -52,4 +52,5 @@ def test_the_repeat_of_a_redirect_that_is_still_proposed_is_not_refused():
     site = on_its_way(NEAR)
     listed_by_a_mirror = site.row(FIRST).with_permit(NEAR, 1, 1)
     site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(listed_by_a_mirror))
-    assert [site.ask(HOME, "redirect", "p", chute).code for chute in (FAR, FAR, MIDDLE)] == [503, 503, 409]
+    assert [site.ask(HOME, "redirect", "p", chute).code for chute in (FAR, FAR, MIDDLE)] == [503, 503, 503]
+    assert site.row(HOME).proposed.eject == FAR, "it may yet act, so not even another write is refused"
