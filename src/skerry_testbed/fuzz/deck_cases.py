@@ -1,8 +1,9 @@
 """The seeds in which parcels fall off a deck, stay on it through a drop, or come onto it two at once.
 
 They have the faults of `transfer_nemesis` too. Either every vehicle has a load sensor, or every station has a
-gate's sensor, since a site with neither has said that it trusts its vehicles. A parcel falls in a running
-drop only at a chute with a sensor: at any other, that looks just like its delivery.
+gate's sensor, since a site with neither has said that it trusts its vehicles. Two mishaps are left out, since
+they look just like a delivery: a fall in a running drop at a chute with no sensor, and the loss of only one
+of two parcels that lie on each other.
 
 A parcel that is struck can't be delivered as promised, so `owed` judges it. All others are judged as ever.
 """
@@ -84,20 +85,24 @@ class DeckNemesis(TransferNemesis):
         if station and kind_of(station) is Kind.EJECT and not sensors[station].gate:
             return
         if aboard := physics.parcels.aboard(robot):
-            self._strike(label := self._rng.choice(aboard), "fell off" + " in a lift" * bool(began))
-            physics.let_fall(robot, label, self._simulation.timeline.now)
+            position = physics.parcels.position_of(robot, self._rng.choice(aboard))
+            for label in physics.parcels.on(robot, position):
+                self._strike(label, "fell off" + " in a lift" * bool(began))
+            physics.let_fall(robot, position, self._simulation.timeline.now)
 
-    def _sticks(self, robot: NodeId, lift: Lift, label: Label) -> bool:
+    def _sticks(self, robot: NodeId, lift: Lift, position: int) -> bool:
         """No sensor watches a reject lane, so there a vehicle with none has to be believed."""
         if sticks := (lift.delivers or self._has_load_sensor(robot)) and self._is_time_to_strike():
-            self._strike(label, "stayed on its deck")
-            self._simulation.timeline.after(ms_of(_TAKEN_OFF_S), partial(self._take_off, robot, label))
+            for label in self._simulation.physics.parcels.on(robot, position):
+                self._strike(label, "stayed on its deck")
+                self._simulation.timeline.after(ms_of(_TAKEN_OFF_S), partial(self._take_off, robot, label))
         return sticks
 
     def _take_off(self, robot: NodeId, label: Label) -> None:
         """A person does, if the vehicle has not got rid of it, and restarts the robot, as its log asks."""
-        if label in self._simulation.physics.parcels.aboard(robot):
-            self._simulation.physics.let_fall(robot, label, self._simulation.timeline.now)
+        physics = self._simulation.physics
+        if label in physics.parcels.aboard(robot):
+            physics.let_fall(robot, physics.parcels.position_of(robot, label), self._simulation.timeline.now)
             self._restart(robot)
 
     def _comes_along(self, label: Label) -> bool:

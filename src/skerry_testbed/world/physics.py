@@ -73,8 +73,8 @@ class Physics:
         """Asked as each lift ends."""
         self.wrong_position: Callable[[NodeId, Lift], int | None] = lambda robot, lift: None
         """Asked as each drop ends: the position that it empties by mistake, if it does."""
-        self.sticks: Callable[[NodeId, Lift, Label], bool] = lambda robot, lift, label: False
-        """Asked as each drop ends: whether the parcel stays on, although the vehicle has finished."""
+        self.sticks: Callable[[NodeId, Lift, int], bool] = lambda robot, lift, position: False
+        """Asked as each drop ends: whether the load stays on, although the vehicle has finished."""
         self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
         """How often each robot has crashed, paused or run flat."""
@@ -158,9 +158,9 @@ class Physics:
             ends_s = (until_s for until_s in self._served[station].values() if until_s > now)
             self.wake(robot, min(now + _BLOCKED_S, *ends_s, math.inf))
 
-    def let_fall(self, robot: NodeId, label: Label, now: float) -> None:
-        position = self.parcels.position_of(robot, label)
-        self._decide(facts.Unloaded(now, label, robot, label.eject, True, position=position, fell=True))
+    def let_fall(self, robot: NodeId, position: int, now: float) -> None:
+        for label in self.parcels.on(robot, position):
+            self._decide(facts.Unloaded(now, label, robot, label.eject, True, position=position, fell=True))
         self.wake(robot, now)
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
@@ -340,8 +340,8 @@ class Physics:
 
     def _end_drop(self, robot: NodeId, lift: Lift, station: NodeId, now: float) -> None:
         position = lift.position if (wrong := self.wrong_position(robot, lift)) is None else wrong
-        for label in self.parcels.on(robot, position):
-            if not self.sticks(robot, lift, label):
+        if (load := self.parcels.on(robot, position)) and not self.sticks(robot, lift, position):
+            for label in load:
                 self._unload(robot, lift, label, position, station, now)
         self.lifts.on_made(robot)
 
