@@ -1,7 +1,8 @@
 """A way is *barred* if a robot that took it would have to stop for a paused place.
 
-A solid robot can go round a place. A vehicle that finds its own way can't be told to, so its way is taken to
-be the shortest. A wrong guess only costs time, since `transfer/paused_chassis.py` does the stopping.
+A solid robot can go round a place, and so does a vehicle whose way Skerry's driver writes. One that finds its
+own way can't be told to. Stations can't tell the last two apart, so the way of either is taken to be the
+shortest. A wrong guess only costs time, since `transfer/paused_chassis.py` does the stopping.
 """
 
 from functools import lru_cache
@@ -23,9 +24,14 @@ def is_barred(context: NodeContext, origin: Cell, goal: Cell) -> bool:
 
 @lru_cache(maxsize=1)
 def _steps_round(floor: Floor, paused: frozenset[Cell], origin: Cell) -> Field:
+    return without(floor, paused).steps_from(origin)
+
+
+@lru_cache(maxsize=1)
+def without(floor: Floor, paused: frozenset[Cell]) -> Floor:
     free = floor.free.copy()
     free.flat[list(paused)] = False
-    return floor.with_free(free).steps_from(origin)
+    return floor.with_free(free)
 
 
 class BarredChutes:

@@ -13,13 +13,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell, Floor
-from skerry.floors.graph import Action, Edge, Graph, Node, Trajectory
+from skerry.floors.graph import Action, Edge, Graph, Node
 
 OWN_ACTIONS = ("pick", "drop", "startCharging", "stopCharging")
 """A robot orders these when they are due, and never because its route passes their node."""
 
 _NEAR = 1.0  # in cells: a vehicle that is further from every cell of a graph is off the tracks
-_POINTS_A_STEP = 4  # of the part of a curve
 
 
 class Waypoint(Struct, frozen=True):
@@ -107,7 +106,7 @@ def _edge_along(graph: Graph, cells: Sequence[Cell], loaded: bool) -> Edge:
     edge = network.edge_from(start, second, loaded=loaded) or network.edge_from(start, second, loaded=False)
     assert edge is not None
     if edge.trajectory and len(cells) < len(edge.cells):
-        first, count = edge.cells.index(cells[0]), _POINTS_A_STEP * (len(cells) - 1)
-        shares = [(first + at / _POINTS_A_STEP) / (len(edge.cells) - 1) for at in range(count + 1)]
-        edge = replace(edge, trajectory=Trajectory.through(network.line_of(edge).at(shares)))
+        first, steps = edge.cells.index(cells[0]), len(edge.cells) - 1
+        part = network.line_of(edge).part(first / steps, (first + len(cells) - 1) / steps)
+        edge = replace(edge, trajectory=part)
     return replace(edge, actions=_required(edge.actions))

@@ -7,19 +7,21 @@ which it was last routed are kept on the disk.
 import cmath
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from itertools import count, takewhile
 from math import inf
 
 import numpy as np
 from msgspec.structs import replace
 
+from skerry.fleet_orders.barred_ways import without
 from skerry.floors.floor import UNREACHABLE, Cell, Floor
-from skerry.floors.graph import Edge, Node
+from skerry.floors.graph import Edge, Graph, Node
 from skerry.floors.routes import route
 from skerry.floors.waypoints import Waypoint, cell_near, node_at, waypoints
 from skerry.model.orders import Point
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.vda5050.ids import Ids, Kind
+from skerry.runtime.drivers.vda5050.ids import FEWEST_DIGITS, Ids, Kind
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import ON_A_NODE_M
 
@@ -29,6 +31,8 @@ _INTO_A_STATION_M = 3.0  # as far as a fork may take it in a lift
 _ON_A_TRACK_M = 0.3
 _AVOIDED_S = 300.0
 _MOST_AVOIDED = 32
+_FIRST_MADE_UP = 8 * 10 ** (FEWEST_DIGITS - 1)  # no node id from `Ids.new` begins with an 8
+_MOST_CELLS = 10**7
 
 
 class Chart:
@@ -37,6 +41,8 @@ class Chart:
         self.headings_rad: Mapping[Cell, float] = {}
         self.most_m_s = inf
         """In an order that the driver makes itself."""
+        self.paused: frozenset[Cell] = frozenset()
+        """The cells of the places that an operator has paused. No way leads into them."""
         self._origin_m = complex(*config.origin_m)
         self._map_id = config.map_id
         self._ids = ids
@@ -90,12 +96,20 @@ class Chart:
         self._avoided = [*self._avoided[1 - _MOST_AVOIDED :], (now + _AVOIDED_S, stretch)]
 
     def way(self, cell: Cell, goal: Cell, now: float) -> list[Cell]:
-        """The shortest that avoids what is to be avoided, or as much of that as it can."""
+        """The shortest that avoids what is to be avoided, or as much of that as it can.
+
+        It leads round the paused places. If no way does, it ends before the first that it meets."""
         if self.floor.reachable[cell]:
             self._routed_on = self.floor
             self._store_aisles()
         floor = self._routed_on
         shortest = route(floor, cell, goal)
+        if paused := self.paused - {cell}:
+            floor = without(floor, paused)
+        if not paused.isdisjoint(shortest):
+            if goal in paused or floor.steps_from(cell)[goal] == UNREACHABLE:
+                return self.short_of_a_pause(shortest)
+            shortest = route(floor, cell, goal)
         self._avoided = [(until, cells) for until, cells in self._avoided if now < until]
         stretches = [cells for _, cells in self._avoided]
         whole, near_ends = {one for cells in stretches for one in cells}, {cells[0] for cells in stretches}
@@ -109,10 +123,14 @@ class Chart:
         self._avoided = []  # every way has failed, so each is tried again
         return shortest
 
+    def short_of_a_pause(self, cells: Sequence[Cell]) -> list[Cell]:
+        return [cells[0], *takewhile(lambda one: one not in self.paused, cells[1:])]
+
     def joining(self, cell: Cell, chosen: Sequence[Cell], now: float) -> list[Cell]:
         """A way that the robot has chosen, from where the vehicle can best join it."""
         nearest = min(chosen, key=lambda one: (one != cell, self.floor.apart_m(cell, one)))
-        return [*self.way(cell, nearest, now), *chosen[chosen.index(nearest) + 1 :]]
+        way = self.way(cell, nearest, now)
+        return [*way, *chosen[chosen.index(nearest) + 1 :]] if way[-1] == nearest else way
 
     def towards(self, cell: Cell, at_m: complex) -> Cell | None:
         """If the vehicle stands on a layout's track between this cell and another, that other cell."""
@@ -164,8 +182,20 @@ class Chart:
 
     def _placed(self, node: Node) -> Node:
         at_m = at_m_of(node) + self._origin_m
-        name = str(node.cell) if self._ids.digits and not self.floor.tracks else node.id
-        return replace(node, id=name, x=at_m.real, y=at_m.imag, map_id=node.map_id or self._map_id)
+        name, map_id = self._id_of(node), node.map_id or self._map_id
+        return replace(node, id=name, x=at_m.real, y=at_m.imag, map_id=map_id)
+
+    def _id_of(self, node: Node) -> str:
+        """An id that Skerry has made up gives way to a number if the vehicle doesn't take it.
+
+        The number depends only on the cell, since the vehicle reports it back, even after a restart."""
+        if not isinstance(graph := self.floor.ground, Graph):
+            return str(node.cell) if self._ids.digits else node.id
+        if self._ids.allows(node.id) or node.cell in graph.network.nodes:
+            return node.id
+        taken = {one.id for one in graph.network.nodes.values()}
+        numbers = map(str, count(_FIRST_MADE_UP + node.cell, _MOST_CELLS))
+        return next(number for number in numbers if number not in taken)
 
     def _laid(self, edge: Edge) -> Edge:
         if curve := edge.trajectory:

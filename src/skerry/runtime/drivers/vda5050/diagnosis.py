@@ -70,7 +70,7 @@ def of_its_mode(state: State) -> Finding | None:
     """An emergency stop is no fault of the vehicle's, and its reports say so already."""
     if not state.is_automatic:
         return Finding(VehicleFault.NOT_AUTOMATIC, f"its operatingMode is {state.operating_mode}")
-    if any(error.needs_a_person for error in state.errors):
+    if state.needs_a_person:
         return Finding(VehicleFault.FATAL_ERROR, errors_of(state))
     return Finding(VehicleFault.PAUSED, "it says that it is paused") if state.paused else None
 

@@ -41,8 +41,16 @@ _READ_FROM_3 = {
     "minimumSpeed": "speedMin",
     "maximumAcceleration": "accelerationMax",
     "maximumDeceleration": "decelerationMax",
+    "agvDecelerationLimit": "decelerationMax",  # version 3 gives a load set the same key as the vehicle
+    "mobileRobotGeometry": "agvGeometry",
+    "envelope2dId": "set",
+    "vertices": "polygonPoints",
 }
-_TEXTS = frozenset(("orderId", "lastNodeId", "actionId", "loadId", "loadPosition", "mapId", "errorType"))
+_TEXTS = {
+    *("orderId", "lastNodeId", "actionId", "loadId", "loadPosition", "mapId", "errorType"),
+    *("set", "envelope2dId", "setName", "loadType"),
+}
+_IN_THE_SCHEMA_OF_2_0 = {"allowedDeviationXY": "allowedDeviationXy", "actionType": "actionName"}
 
 
 def read(payload: bytes, shape: type[_T]) -> _T:
@@ -54,6 +62,13 @@ def read(payload: bytes, shape: type[_T]) -> _T:
 def edge_in_version_3(edge: Mapping[str, object], *, names_its_ends: bool) -> dict[str, object]:
     kept = ((key, value) for key, value in edge.items() if names_its_ends or not key.endswith("NodeId"))
     return {_SENT_IN_3.get(key, key): not value if key == "rotationAllowed" else value for key, value in kept}
+
+
+def with_both_spellings(part: Mapping[str, object]) -> dict[str, object]:
+    """For a node's position or an instant action in 2.0, whose schemas spell a key otherwise than its text.
+
+    Vehicles are made from either, and the schemas allow further keys."""
+    return {**part, **{other: part[key] for key, other in _IN_THE_SCHEMA_OF_2_0.items() if key in part}}
 
 
 def parameter_key(name: str) -> str:

@@ -3,8 +3,11 @@
 from collections.abc import Iterator
 
 from skerry.floors.floor import Floor
+from skerry.floors.scanner_tracks import objections_to
+from skerry.floors.waypoints import node_at
 from skerry.model.safe_speeds import SafeSpeeds
-from skerry.runtime.drivers.vda5050.factsheet import Factsheet
+from skerry.runtime.drivers.vda5050.outline import sizes_m
+from skerry.runtime.drivers.vda5050.writer import Writer
 
 _OPTIONAL_FIELDS = {
     "maxSpeed": "creep into a crossing",
@@ -15,8 +18,10 @@ _ANOTHER = "Have its maker enable that, or give it a floor of its own"
 _ROUNDING = 1e-6
 
 
-def unfitness(sheet: Factsheet, speeds: SafeSpeeds, floor: Floor) -> Iterator[str]:
+def unfitness(writer: Writer, speeds: SafeSpeeds, floor: Floor) -> Iterator[str]:
     """A figure that the factsheet leaves out rules nothing out."""
+    sheet, belts = writer.sheet, (node_at(floor, floor.cell_of(belt)) for belt in floor.induct_ids)
+    loads = sheet.load_sets_of([writer.parameters.of("pick", "", belt).get("loadType") for belt in belts])
     for field, need in _OPTIONAL_FIELDS.items():
         if not sheet.supports(field):
             yield f"it takes no {field} in an order, so it can't {need}. {_ANOTHER}"
@@ -32,12 +37,10 @@ def unfitness(sheet: Factsheet, speeds: SafeSpeeds, floor: Floor) -> Iterator[st
         yield f"its accelerationMax is {body.acceleration_max:g}. Raise equipment.accel_m_s2 to that"
     if 0 < (brake := abs(body.deceleration_max)) < scanner.brake_m_s2:
         yield f"its decelerationMax is {brake:g}. Lower equipment.scanner.brake_m_s2 to that"
-    if (size_m := max(body.width, body.length)) > scanner.body_m:
-        yield f"it measures {size_m:g} m. Raise equipment.scanner.body_m to that"
-    for edge in floor.tracks.edges if floor.tracks else ():
-        if not edge.is_gone and (edge.orientation or edge.orientation_type == "GLOBAL"):
-            yield (
-                f"the layout's edge {edge.id} asks for an orientation, and vehicles with scanners face "
-                "along each track. Take that out of the layout"
-            )
-            break
+    for load in loads:
+        if 0 < (brake := abs(load.deceleration_max)) < scanner.brake_m_s2:
+            yield f"it brakes at {brake:g} with {load.set_name!r}. Lower equipment.scanner.brake_m_s2 to that"
+    size_m, what = max(sizes_m(sheet, loads))
+    if size_m > scanner.body_m + _ROUNDING:
+        yield f"{what} measures {size_m:g} m. Raise equipment.scanner.body_m to that"
+    yield from objections_to(floor)

@@ -61,6 +61,7 @@ class Headway:
         if state and cell is not None and aim == cell:
             is_there = not state.is_busy and supervisor.has_reached(cell, state)
         should_drive = not (aim is None or isinstance(aim, Lift) or is_there or aim in floor.chargers)
+        should_drive &= not supervisor.waits_for_a_resume
         self._standing_s += gap_s * should_drive
         is_in_vain = self._standing_s >= _STALLED_S or supervisor.attempts_at(aim) >= _STALLED_ATTEMPTS
         self.is_stalled = should_drive and is_in_vain

@@ -59,13 +59,18 @@ class Ids:
     def __init__(self, known_lifts: Iterable[str]) -> None:
         self.digits = 0
         """The length of each id, or 0 while they are words."""
+        self._longest, self._numerical = 0, False
         self._lifts = deque(known_lifts, _LIFTS_KEPT)
         self._serials: defaultdict[Kind, int] = defaultdict(lambda: secrets.randbits(32))
 
     def keep_to(self, longest: int, *, numerical: bool) -> None:
         """`longest` is 0 if there is no limit."""
+        self._longest, self._numerical = longest, numerical
         in_digits = numerical or 0 < longest < _LONGEST_IN_WORDS
         self.digits = in_digits * (FEWEST_DIGITS if 0 < longest < _MOST_DIGITS else _MOST_DIGITS)
+
+    def allows(self, text: str) -> bool:
+        return not 0 < self._longest < len(text) and (text.isdigit() or not self._numerical)
 
     def new(self, kind: Kind, lift: str = "", about: int | None = None) -> str:
         self._serials[kind] += 1

@@ -89,7 +89,7 @@ class MqttChassis:
         self._heard: deque[MQTTMessage | Finding | None] = deque(maxlen=_BACKLOG)
         self._header_ids: Counter[Topic] = Counter()
         self._answer: ReasonCode | None = None  # the broker's, on this connection
-        self._will_is_in_digits = False
+        self._will_form = self._pilot.form_of_a_cancel
         self._has_heard_it = False
         self._others: set[str] | None = None  # the broker's other vehicles, once they are looked for
         self._has_ended = False  # the client's thread
@@ -152,6 +152,7 @@ class MqttChassis:
         self._is_lifting = is_lifting
 
     def _pass_on(self, now: float) -> None:
+        self._pilot.keep_out_of(self._context.orders.paused_cells)
         while self._heard:
             heard = self._heard.popleft()
             if heard is None:
@@ -177,8 +178,8 @@ class MqttChassis:
                 topic == "state" and message.retain
             ):  # a state that the broker has kept may be of any age
                 self._pilot.on_message(topic, bytes(message.payload), now)
-            if topic == "factsheet" and self._will_is_in_digits != self._pilot.has_ids_in_digits:
-                self._will_is_in_digits = self._pilot.has_ids_in_digits
+            if topic == "factsheet" and self._will_form != self._pilot.form_of_a_cancel:
+                self._will_form = self._pilot.form_of_a_cancel
                 self._disconnect()  # only a new connection can have another last will
                 self._connect()
         elif (
@@ -235,7 +236,7 @@ class MqttChassis:
     def _write_will(self) -> None:
         """A new one for each connection, since a vehicle may ignore an action whose id it has seen."""
         topic: Topic = "instantActions"
-        self._answer, self._will_is_in_digits = None, self._pilot.has_ids_in_digits
+        self._answer, self._will_form = None, self._pilot.form_of_a_cancel
         self._client.will_set(self._prefix + topic, self._encode(topic, self._pilot.cancellation()))
 
     def _on_connect_failed(self, error: BaseException | None) -> None:

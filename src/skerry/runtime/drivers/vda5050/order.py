@@ -20,7 +20,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
-from skerry.floors.graph import Edge, Node, Trajectory
+from skerry.floors.graph import Edge, Node
 from skerry.floors.graph.curves import Line
 from skerry.floors.waypoints import Waypoint
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
@@ -31,7 +31,6 @@ from skerry.transfer.hardware import Lift
 
 _LEAST_LEAD_M = 4.0
 _LEAD_S = 2.0
-_POINTS_OF_A_CURVE = 32
 LET_IT_DRIVE = ("NONE", "SINGLE")  # blocking types
 _BASE_LEADS, _LONGEST_BASE_LEADS = 1.5, 3.0
 
@@ -85,6 +84,11 @@ class Order:
     def base(self) -> list[Cell]:
         """What is left of it, from the vehicle's cell on."""
         return self.cells[self._at : self._places[self._released] + 1]
+
+    @property
+    def rest(self) -> list[Cell]:
+        """The cells after the vehicle's, whether they have been released or not."""
+        return self.cells[self._at + 1 :]
 
     @property
     def next_stretch(self) -> list[Cell]:
@@ -250,9 +254,7 @@ def _from(here: Node, start: Node, stop: Waypoint) -> Waypoint:
     """With only that part of its edge's curve which the vehicle has yet to drive."""
     if not (stop.edge and stop.edge.trajectory):
         return stop
-    points = Line(start, stop.node, stop.edge.trajectory).divided(_POINTS_OF_A_CURVE)
-    nearest = min(range(_POINTS_OF_A_CURVE), key=lambda at: abs(points[at] - at_m_of(here)))
-    rest = Trajectory.through([at_m_of(here), *points[nearest + 1 :]])
+    rest = Line(start, stop.node, stop.edge.trajectory).rest_from(at_m_of(here))
     return Waypoint(stop.node, replace(stop.edge, trajectory=rest))
 
 

@@ -45,8 +45,8 @@ class Relay:
         """The pilot's present order, once it has been sent."""
         self.cells: Sequence[Cell] = ()
         """What was left of the latest order. Where tracks cross, they show which the vehicle is on."""
-        self.failures = 0
-        """The orders and cancels in a row that the vehicle has not shown."""
+        self.refusals = 0
+        """The sendings of orders that the vehicle has not shown, since it last took one."""
         self.ignores_turns = False
         """It has once reported a turn on the spot as done, and had not made it."""
         self._chart, self._writer, self._lifts, self._polling = chart, writer, lifts, polling
@@ -56,6 +56,7 @@ class Relay:
         self._is_a_cancel = self._is_lost = False
         self._cancelled_at, self._cancel_id = math.inf, ""  # the first cancel for this order, and the latest
         self._sendings, self._cancels = Attempts(1.0, most=_SENDINGS), Attempts(1.0, longest_wait_s=8.0)
+        self._unshown_cancels = 0  # in a row
         self._doors = 0  # the attempts to pass one, since it last passed a node
         self._last: tuple[complex, float] | None = None  # its place, and when that state was made
         self._speed_m_s = 0.0
@@ -67,6 +68,10 @@ class Relay:
         self._was_moved = False  # from there
         self._was_held = False  # in its last state
         self._has_shown_all = False  # of the orders that have been sent
+
+    @property
+    def failures(self) -> int:
+        return self.refusals + self._unshown_cancels
 
     @property
     def awaits_an_answer(self) -> bool:
@@ -99,7 +104,8 @@ class Relay:
         was_idle, shown, passed = sent.passed == sent.shown, sent.shown, sent.passed
         sent.on_state(state)
         if sent.is_taken:
-            self._taken, self._passed, self.failures = self._id, sent.passed, 0
+            self._taken, self._passed = self._id, sent.passed
+            self.refusals = self._unshown_cancels = 0
             self.cells = sent.cells
             self._has_shown_all = sent.is_up_to_date and self._sendings.count <= 1
             self._was_moved |= sent.is_astray(state)
@@ -197,7 +203,7 @@ class Relay:
         is_read = is_shown or self._polling.echoed_up_to > self._cancelled_at
         is_read |= self._has_shown_all and not state.is_automatic  # such a mode may be sent no cancel
         if is_read and not (state.is_busy or state.is_doing(Kind.CANCEL)):
-            self._taken, self._passed, self.failures = self._id, 0, 0
+            self._taken, self._passed, self._unshown_cancels = self._id, 0, 0
             return True
         if self._taken != self._id or state.is_busy:
             self._cancel(state, now)
@@ -208,7 +214,8 @@ class Relay:
         has been moved must not go on with its order when it is released."""
         is_allowed = (state.is_automatic or state.operating_mode == "INTERVENED") and not state.paused
         if (is_allowed or (self._was_moved and state.node_states)) and self._cancels.take(now):
-            self.failures += self._cancels.count > 1 and not (state.is_doing(Kind.CANCEL) or state.is_held)
+            is_excused = state.is_doing(Kind.CANCEL) or state.is_held
+            self._unshown_cancels += self._cancels.count > 1 and not is_excused
             self._cancel_id = self._writer.send_instant(Kind.CANCEL)
             self._cancelled_at = min(self._cancelled_at, now)
             self._polling.on_sent(self._cancel_id, now)
@@ -222,7 +229,7 @@ class Relay:
             self._doors += self._is_lost
         elif not sent.is_up_to_date:
             self._is_lost = self._sendings.have_failed(_SENDINGS, now)
-            self.failures += self._is_lost * _SENDINGS * (not sent.is_taken)
+            self.refusals += self._is_lost * _SENDINGS * (not sent.is_taken)
         elif sent.passed == sent.sent and state.is_busy and not state.driving:
             self._is_lost = stood_s >= _AT_THE_END_S
 

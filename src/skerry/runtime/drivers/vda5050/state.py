@@ -8,9 +8,6 @@ from skerry.runtime.drivers.vda5050 import dialect
 from skerry.runtime.drivers.vda5050.dialect import Finite
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Ids, Kind
 
-_PARTS_OF_AN_ORDER = ("orderid", "nodeid", "edgeid", "actionid")
-_WORDS_FOR_AN_ORDER = ("order", "route", "navigation")
-
 
 class Position(Struct, rename="camel"):
     x: Finite | None = None
@@ -56,13 +53,6 @@ class VehicleError(Struct, frozen=True, rename="camel"):
     error_description: str = ""
     error_references: tuple[_Reference, ...] = ()
 
-    @property
-    def needs_a_person(self) -> bool:
-        """Version 2 has only FATAL for an order that can't go on, and it is the next order that clears it."""
-        keys = [one.reference_key.lower().replace("_", "") for one in self.error_references]
-        is_of_an_order = any(word in self.error_type.lower() for word in _WORDS_FOR_AN_ORDER)
-        return self.error_level == "FATAL" and not (is_of_an_order or {*keys} & {*_PARTS_OF_AN_ORDER})
-
 
 class _Load(Struct, rename="camel"):
     load_id: str = ""
@@ -92,6 +82,7 @@ class State(Struct, rename="camel"):
     battery_state: _Battery | None = None
     own_kind: Kind | None = None  # these two are read from its order's id
     own_lift: str = ""
+    needs_a_person: bool = False  # `fatal_errors.py` reads that from its errors
 
     @property
     def clock_s(self) -> float | None:
@@ -187,7 +178,7 @@ class State(Struct, rename="camel"):
     @property
     def takes_orders(self) -> bool:
         """One that has something in its protective field does, since only an order can lead it away."""
-        return not (self.is_held or any(error.needs_a_person for error in self.errors))
+        return not (self.is_held or self.needs_a_person)
 
 
 class Connection(Struct, rename="camel"):

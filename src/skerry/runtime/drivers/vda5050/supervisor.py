@@ -50,7 +50,10 @@ class Supervisor:
         self.relay: Relay | None = None
         self.needs_the_pilot = False
         """The vehicle is not where it has to lift."""
+        self.waits_for_a_resume = False
+        """The vehicle has come as near to its goal as a paused place lets it."""
         self._orders = Attempts(1.0)
+        self._edge: tuple[object, Cell | None] = None, None  # a question to `_edge_of_a_pause`, and its answer
         self._chart, self._writer, self._lifts = chart, writer, lifts
         self._polling, self._charging = polling, charging
         self._updates = Attempts(1.0, most=_PLAIN_ATTEMPTS)
@@ -67,6 +70,24 @@ class Supervisor:
     def begin_anew(self) -> None:
         for attempts in (self._orders, self._cancels, self._charging.attempts):
             attempts.begin_anew()
+        if self.relay:
+            self.relay.refusals = 0
+
+    def keep_out_of(self, paused: frozenset[Cell]) -> None:
+        if paused != self._chart.paused:
+            self._chart.paused = paused
+            self._orders.begin_anew()
+            if (order := self.order) and not paused.isdisjoint(order.base[1:]):
+                order.is_void = True
+
+    def stop(self, state: State, now: float) -> None:
+        """In place of `steer`, for a vehicle that may get no work. It may still have an earlier order."""
+        self._cancels.want((state.order_id, state.is_busy))
+        if self.relay:
+            self.relay.on_lost()
+        has_a_way = bool(state.node_states or state.edge_states) and state.own_kind is Kind.DRIVE
+        if has_a_way and state.is_automatic and not state.paused and self._cancels.take(now):
+            self._cancel()
 
     def awaits_an_answer(self, now: float) -> bool:
         order = self.order
@@ -82,6 +103,13 @@ class Supervisor:
         is_untaken = self.order is not None and not self.order.is_taken
         refusals = self._untaken - self.awaits_an_answer(now)
         return is_untaken and refusals >= _PLAIN_ATTEMPTS and self._orders.have_failed(_PLAIN_ATTEMPTS, now)
+
+    def refused_at(self, now: float) -> float:
+        """When the latest order was sent, if the vehicle refuses orders. A lift may be sent only once."""
+        order = self.order
+        is_a_lift = order is not None and isinstance(order.aim, Lift) and not order.is_taken
+        is_refused = self.is_refused(now) or (is_a_lift and not self.awaits_an_answer(now))
+        return self._writer.ordered_at if is_refused else -inf
 
     def is_at_a_door(self, state: State) -> bool:
         return any(one.is_at_a_door(state) for one in (self.order, self.relay) if one)
@@ -102,6 +130,22 @@ class Supervisor:
 
     def steer(self, aim: Aim, route: VehicleRoute, cell: Cell, state: State, now: float) -> bool:
         """True if the aim is reached and the vehicle stands still."""
+        edge = None if route or self.relay else self._edge_of_a_pause(aim, cell, now)
+        is_done = self._steer(aim if edge is None else edge, route, cell, state, now)
+        self.waits_for_a_resume = is_done and edge is not None
+        return is_done and edge is None
+
+    def _edge_of_a_pause(self, aim: Aim, cell: Cell, now: float) -> Cell | None:
+        """Where the vehicle has to wait, if every way to its aim leads through a paused place."""
+        chart, goal = self._chart, aim.cell if isinstance(aim, Lift) else aim
+        if goal is None or goal == cell or not chart.paused:
+            self._edge = None, None
+        elif (asked := (goal, chart.paused, chart.floor, cell in chart.paused)) != self._edge[0]:
+            end = chart.way(cell, goal, now)[-1]
+            self._edge = asked, None if end == goal else end
+        return self._edge[1]
+
+    def _steer(self, aim: Aim, route: VehicleRoute, cell: Cell, state: State, now: float) -> bool:
         turns = self._has_to_face_a_charger(aim, cell, state)
         aim, self.needs_the_pilot = cell if turns else aim, False
         self._watch(aim, cell, state, now)
@@ -197,7 +241,7 @@ class Supervisor:
         goal, base = aim.cell if isinstance(aim, Lift) else aim, order.base
         if order.is_void or goal is None or isinstance(order.aim, Lift):
             return order.aim == aim and not order.is_void
-        if (order.aim, self._route) == (goal, route):
+        if (order.aim, self._route) == (goal, route) and self._chart.paused.isdisjoint(order.rest):
             return True
         way = self._way(base[0], goal, route, now)
         onward = way[len(base) - 1 :] if route else self._chart.way(base[-1], goal, now)
@@ -267,6 +311,8 @@ class Supervisor:
         if other is not None and other not in cells[1:2]:  # it first has to end the step that it is on
             leads_here = self._chart.floor.may_move(other, cell)
             cells = [other, *cells] if leads_here else [cell, *self._way(other, goal, route, now)]
+        if not self._chart.paused.isdisjoint(cells[cells.index(cell) + 1 :]):
+            return
         self._send(order := self._drive(cells, state, self._unplugging(cell, state)), now)
         self._ordered_while_charging = state.charging and cells == [cell]
         order.begin_on(cell)

@@ -8,7 +8,8 @@ from msgspec import json
 
 from skerry.floors.graph import Action, Edge, Node, Trajectory
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.vda5050.dialect import edge_in_version_3, parameter_key
+from skerry.runtime.drivers.vda5050 import breaches
+from skerry.runtime.drivers.vda5050.dialect import edge_in_version_3, parameter_key, with_both_spellings
 from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
 from skerry.runtime.drivers.vda5050.ids import FEWEST_DIGITS, LIFTS, Ids, Kind
 from skerry.runtime.drivers.vda5050.lift_parameters import LiftParameters
@@ -31,15 +32,18 @@ _FILLED_IF_REQUIRED = (
 class Writer:
     def __init__(self, config: Vda5050, ids: Ids, publish: Callable[[Topic, Body], None]) -> None:
         self.sheet = Factsheet()
+        """The latest that could be read."""
+        self.unreadable = ""
+        """Why the vehicle's latest factsheet can't be read, if it can't."""
         self.ids = ids
         self.left_out: set[str] = set()
-        """Fields that the site asks for, and that the factsheet doesn't allow."""
+        """What the site asks for, and the factsheet doesn't allow."""
         self.ordered_at = -math.inf
         self.names_edge_ends = False
         """Version 3 has dropped them, but some vehicles that have grown out of version 2 still insist."""
         self._config = config
         self._publish = publish
-        self._is_version_3 = config.version.startswith("3.")
+        self.is_version_3 = config.version.startswith("3.")
 
     def keep_to(self, sheet: Factsheet) -> None:
         self.sheet, lengths = sheet, sheet.protocol_limits.max_string_lens
@@ -63,6 +67,8 @@ class Writer:
 
     def obstacles(self) -> Iterator[str]:
         """What in the factsheet rules out any work."""
+        if self.unreadable:
+            yield f"its factsheet can't be read, so its limits are unknown: {self.unreadable}"
         if 0 < self.sheet.protocol_limits.max_string_lens.id_len < FEWEST_DIGITS:
             yield f"ids need {FEWEST_DIGITS} characters"
         if self.most_nodes < 2:
@@ -85,31 +91,46 @@ class Writer:
 
     def send_order(self, order: Body, now: float) -> None:
         self.ordered_at = now
+        self.left_out.update(breaches.of_an_order(order, self.sheet))
+        if not self.fits(order):
+            self.left_out.add("its msgLen is too short for one edge of the layout")
         self._publish("order", order)
 
+    def blocking_of(self, instant: Kind) -> str:
+        """The mildest type that the vehicle lists, since it must answer `stateRequest` while it plugs in.
+
+        Version 3 has only NONE for an instant action. In version 2, some vehicles that list no type take a
+        cancel only as HARD, which also stops the vehicle by its very meaning."""
+        if self.is_version_3:
+            return "NONE"
+        listed = (self.sheet.action(instant) or ActionEntry(instant)).blocking_types
+        usual = "HARD" if instant is Kind.CANCEL else "NONE"
+        return next((one for one in ("NONE", "SOFT", "HARD") if one in listed), usual)
+
     def instant(self, kind: Kind, action_id: str = "", layouts: Action | None = None) -> Body:
-        """None of them blocks: a vehicle must answer `stateRequest` while it plugs in."""
-        action = _action(
-            kind, action_id or self.ids.new(kind), "NONE", dict(layouts.parameters if layouts else ())
-        )
-        return {"actions": [action]}
+        """It changes no more than an id's serial, since the last will is written in another thread."""
+        parameters = dict(layouts.parameters if layouts else ())
+        action = self._action(kind, action_id or self.ids.new(kind), self.blocking_of(kind), parameters)
+        return {"actions": [self._spelt(action)]}
 
     def send_instant(self, kind: Kind, lift: str = "", layouts: Action | None = None) -> str:
         """Gives its id, or nothing if the vehicle lacks that action. Every vehicle has to take a cancel."""
         if kind is not Kind.CANCEL and not self.sheet.offers(kind, "INSTANT"):
             return ""
-        self._publish("instantActions", self.instant(kind, action_id := self.ids.new(kind, lift), layouts))
+        message = self.instant(kind, action_id := self.ids.new(kind, lift), layouts)
+        self.left_out.update(breaches.of_instant_actions(message, self.sheet))
+        self._publish("instantActions", message)
         return action_id
 
     def lift(self, lift: Lift, action_id: str, node: Node) -> Body:
         blocking = _strictest(self.sheet.action(lift.action) or ActionEntry(lift.action))
         self.left_out.update(self.parameters.shortfalls(lift.action, lift.station, node))
         parameters = self.parameters.of(lift.action, lift.station, node, lift.position)
-        return _action(lift.action, action_id, blocking, parameters)
+        return self._action(lift.action, action_id, blocking, parameters)
 
     def plugging(self, kind: Kind, layouts: Action | None) -> Body:
         blocking = _strictest(self.sheet.action(kind) or ActionEntry(kind))
-        return _action(kind, self.ids.new(kind), blocking, dict(layouts.parameters if layouts else ()))
+        return self._action(kind, self.ids.new(kind), blocking, dict(layouts.parameters if layouts else ()))
 
     def node(
         self,
@@ -123,7 +144,7 @@ class Writer:
         """`travel_rad` is the heading with which the vehicle would arrive. With `within_m` it may cut no
         corner by more than that, where 0 means as exactly as it can."""
         radius_m = ON_A_NODE_M if within_m is None else within_m
-        circle = {"a": radius_m, "b": radius_m, "theta": 0.0} if self._is_version_3 else radius_m
+        circle = {"a": radius_m, "b": radius_m, "theta": 0.0} if self.is_version_3 else radius_m
         is_exact = within_m is not None and self.sheet.supports("allowedDeviationXY")
         optional = self._optional(
             {
@@ -137,10 +158,10 @@ class Writer:
             },
         )
         return {
-            "nodeId": self._checked(node.id),
+            "nodeId": node.id,
             "sequenceId": sequence_id,
             "released": True,
-            "nodePosition": {"x": node.x, "y": node.y, "mapId": node.map_id, **optional},
+            "nodePosition": self._spelt({"x": node.x, "y": node.y, "mapId": node.map_id, **optional}),
             "actions": [*map(self._of_the_layout, node.actions), *actions],
         }
 
@@ -160,7 +181,7 @@ class Writer:
         }
         usual = {"length": length_m, "orientation": 0.0, "orientationType": "TANGENTIAL"}
         written = {
-            "edgeId": self._checked(edge.id),
+            "edgeId": edge.id,
             "sequenceId": sequence_id,
             "released": True,
             "startNodeId": start.id,
@@ -169,7 +190,7 @@ class Writer:
             "actions": list(map(self._of_the_layout, edge.actions)),
         }
         return (
-            edge_in_version_3(written, names_its_ends=self.names_edge_ends) if self._is_version_3 else written
+            edge_in_version_3(written, names_its_ends=self.names_edge_ends) if self.is_version_3 else written
         )
 
     def _optional(self, wanted: Body, if_required: Body) -> Body:
@@ -183,24 +204,23 @@ class Writer:
                 self.left_out.add(f"it takes no {key}, which the site asks for")
         return fields
 
-    def _checked(self, own_id: str) -> str:
-        """A layout's ids can't be changed."""
-        lengths = self.sheet.protocol_limits.max_string_lens
-        if 0 < lengths.id_len < len(own_id) or (lengths.id_numerical_only and not own_id.isdigit()):
-            self.left_out.add("it doesn't take all of the layout's ids")
-        return own_id
+    def _spelt(self, part: Body) -> Body:
+        return with_both_spellings(part) if self._config.version == "2.0.0" else part
 
     def _of_the_layout(self, action: Action) -> Body:
-        return _action(
+        return self._action(
             action.type, self.ids.new(Kind.LAYOUT_ACTION), action.blocking, dict(action.parameters)
         )
 
-
-def _action(action_type: str, action_id: str, blocking: str, parameters: Body) -> Body:
-    action: dict[str, object] = {"actionType": action_type, "actionId": action_id, "blockingType": blocking}
-    if parameters:
-        action["actionParameters"] = [{"key": key, "value": value} for key, value in parameters.items()]
-    return action
+    def _action(self, kind: str, action_id: str, blocking: str, parameters: Body) -> Body:
+        action: dict[str, object] = {"actionType": kind, "actionId": action_id, "blockingType": blocking}
+        entry = self.sheet.action(kind) or ActionEntry(kind)
+        if parameters:
+            action["actionParameters"] = [
+                {"key": key, "value": listed.typed(value) if (listed := entry.parameter(key)) else value}
+                for key, value in parameters.items()
+            ]
+        return action
 
 
 def _strictest(entry: ActionEntry) -> str:
