@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from skerry.model.standing_orders import StandingOrders
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050 import mqtt
 from tests.runtime.test_vda5050 import FAR, FLOOR, IDLE, PICK, Talk, action_in
@@ -94,7 +95,8 @@ def client(monkeypatch):
     """Paho's, of a chassis that has just been made."""
     monkeypatch.setattr(mqtt, "Client", Mock(return_value=(client := Mock())))
     config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall")
-    client.chassis = mqtt.MqttChassis(Mock(floor=FLOOR, headings_deg={}), config, Mock(), Memory())
+    context = Mock(floor=FLOOR, headings_deg={}, orders=StandingOrders())
+    client.chassis = mqtt.MqttChassis(context, config, Mock(), Memory())
     return client
 
 

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from skerry.model.standing_orders import StandingOrders
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.vda5050.mqtt import MqttChassis
@@ -31,7 +32,8 @@ class Broker:
         config = Vda5050(
             broker="{}:{}".format(*self.address), manufacturer="m", serial_number="s", **settings
         )
-        self.chassis = MqttChassis(Mock(floor=AISLE, headings_deg={}), config, Mock(), Memory())
+        context = Mock(floor=AISLE, headings_deg={}, orders=StandingOrders())
+        self.chassis = MqttChassis(context, config, Mock(), Memory())
 
     def listen(self):
         self.server = socket.create_server(self.address)

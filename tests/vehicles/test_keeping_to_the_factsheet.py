@@ -135,7 +135,12 @@ def test_a_vehicle_that_may_not_fit_the_data_sheet_gets_no_order(sheet, words, c
 
 @pytest.mark.parametrize(
     "sheet",
-    [outline("body", 0.35), outline("safety field 2", 2), loads(BOX, LONG), {"protocolLimits": NEGATIVE_LIMITS}],
+    [
+        outline("body", 0.35),
+        outline("safety field 2", 2),
+        loads(BOX, LONG),
+        {"protocolLimits": NEGATIVE_LIMITS},
+    ],
 )
 def test_its_fields_and_loads_of_other_types_rule_no_vehicle_out(sheet):
     robot = alone_with(sheet)
@@ -196,7 +201,9 @@ def test_a_vehicle_that_is_stopped_on_a_curve_gets_no_more_control_points_than_t
     wired.run(chute, 0.8)
     assert wired.reach(None) and wired.reach(chute)
     curves = [edge["trajectory"] for order in wired.agv.orders for edge in order["edges"]]
-    assert len(curves) > 1 and {(len(one["controlPoints"]), len(one["knotVector"])) for one in curves} == {(3, 6)}
+    assert len(curves) > 1 and {(len(one["controlPoints"]), len(one["knotVector"])) for one in curves} == {
+        (3, 6)
+    }
 
 
 @pytest.mark.parametrize("seed", range(20))

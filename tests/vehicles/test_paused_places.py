@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from skerry.floors.routes import route
+from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer.hardware import Lift
 from tests.lif.layouts import cells, triangle
 from tests.vehicles.rigs import Wired
@@ -35,7 +36,7 @@ def test_with_no_way_round_it_waits_before_the_place_for_the_resume(aim, after_s
     wired.pilot.keep_out_of({20, 21})
     assert not wired.reach(aim, 200)
     assert (max(visited(wired)), wired.pose.halted, wired.pose.stalled) == (19, True, False)
-    assert wired.pilot.fault() is None
+    assert wired.pilot.fault() is VehicleFault.ORDERED_TO_PAUSE
     wired.pilot.keep_out_of(())
     assert wired.reach(aim, 20) and not wired.pose.halted
 

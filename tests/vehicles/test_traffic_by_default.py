@@ -1,5 +1,7 @@
 """A site whose real vehicles share a floor states their data sheet, unless they steer round each other."""
 
+from pathlib import Path
+
 import pytest
 
 from skerry.admin.site_edits import editing
@@ -62,6 +64,12 @@ def test_a_real_vehicle_does_not_start_under_a_plan_that_was_signed_without_it(t
         use_a_vehicle(site, 9, "robot-0")
         refused = skerry("robot", site.folder / "robot-0.toml")
         assert refused.returncode == 2 and why in refused.stderr
+
+
+def test_a_curve_that_forbids_rotation_is_refused_for_vehicles_with_scanners(tmp_path):
+    with bench(tmp_path, inducts=3, robots=2, floor=Path("scenarios/racetrack.lif").resolve()) as site:
+        assert "forbids rotation on the curve S60-E0" in with_vehicles(site, DATA_SHEET)
+        assert not SiteFolder(site.folder).plan().plan.settings.has_scanners
 
 
 def test_a_floor_with_no_room_for_traffic_control_is_refused(tmp_path):

@@ -24,6 +24,7 @@ from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
 from skerry.floors.floor import Floor, map_text, read_floor
 from skerry.floors.lif import is_lif
+from skerry.floors.scanner_tracks import objections_to
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
 from skerry.model.equipment import Equipment, TrafficSettings
@@ -121,6 +122,8 @@ def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
     has_sheet = equipment.declared is Real.VEHICLES and robots > 1 and equipment.scanner is not UNSET
     if has_sheet or (any_takes_orders(named) and equipment.needs_scanners_for(robots)):
         check_data_sheet_is_stated(folder.draft_file)
+        if objections := "; ".join(objections_to(draft.layout.tracks)):
+            raise BadInput(f"{folder.draft_file}: real vehicles share this floor, but {objections}")
         equipment = replace(equipment, traffic=equipment.traffic or TrafficSettings())
     return draft._replace(settings=replace(draft.settings, equipment=equipment))
 

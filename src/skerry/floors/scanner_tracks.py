@@ -8,34 +8,35 @@ from cmath import phase
 from collections.abc import Iterator
 from itertools import pairwise
 
-from skerry.floors.floor import Floor
-from skerry.floors.graph import Edge, Graph
+from skerry.floors.graph import Tracks
+from skerry.floors.graph.curves import Line
 
 _STRAIGHT_RAD = 0.02  # files round their control points
 _NAMED = 5
 
 
-def objections_to(floor: Floor) -> Iterator[str]:
-    """Each has its remedy."""
-    if not isinstance(graph := floor.ground, Graph):
+def objections_to(tracks: Tracks | None) -> Iterator[str]:
+    """Each has its remedy. A grid has no tracks."""
+    if tracks is None:
         return
-    edges = [edge for edge in (floor.tracks.edges if floor.tracks else ()) if not edge.is_gone]
+    nodes = {node.cell: node for node in tracks.nodes}
+    edges = [edge for edge in tracks.edges if not edge.is_gone]
     if turned := [edge.id for edge in edges if edge.orientation or edge.orientation_type == "GLOBAL"]:
         yield (
             f"the layout asks for an orientation on {_listed(turned)}, and vehicles with scanners face "
             "along each track. Take that out of the layout"
         )
-    if curves := [edge.id for edge in edges if edge.rotation_allowed is False and _bends(graph, edge)]:
+    strict = (edge for edge in edges if edge.trajectory and edge.rotation_allowed is False)
+    lines = ((edge, Line(nodes[edge.start], nodes[edge.end], edge.trajectory)) for edge in strict)
+    if curves := [edge.id for edge, line in lines if _bends(line.divided(len(edge.cells) - 1))]:
         yield (
             f"the layout forbids rotation on the curve {_listed(curves)}, and vehicles with scanners turn on "
             "the spot along a curve. Set rotationAllowed there if they may, or else draw straight edges"
         )
 
 
-def _bends(graph: Graph, edge: Edge) -> bool:
-    if not edge.trajectory:
-        return False
-    steps = [end - start for start, end in pairwise(complex(*graph.xy(cell)) for cell in edge.cells)]
+def _bends(middles: list[complex]) -> bool:
+    steps = [end - start for start, end in pairwise(middles)]
     return any(abs(phase(later * earlier.conjugate())) > _STRAIGHT_RAD for earlier, later in pairwise(steps))
 
 

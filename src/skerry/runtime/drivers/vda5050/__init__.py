@@ -6,6 +6,7 @@
     pilot        takes the vehicle's messages, and gives the chassis's pose
     headway      tells when it is blocked or stalled
     diagnosis    names what keeps the vehicle from working
+    fatal_errors whether the vehicle's errors need a person
 
     supervisor   compares the aim with the vehicle's state, and sends what would close the gap
     attempts     spaces out and bounds whatever is sent again
@@ -18,6 +19,7 @@
     relay        where vehicles have only scanners, passes on the traffic pilot's orders, and reports progress
     base_order   one such order
     fitness      what rules a vehicle out there
+    outline      how large its factsheet says that it is
 
     order        one order, whose route is released a few metres at a time
     chart        where the vehicle is on the floor, and which way it is to take
@@ -26,6 +28,7 @@
     factsheet    what it can take
     dialect      the keys in which the versions differ
     writer       orders and instant actions, as this vehicle takes them
+    breaches     holds each of those against the factsheet
     lift_parameters   what tells a pick or a drop where its parcel is to go
     ids          the ids in those, which tell a restarted robot its vehicle's latest lift
 

@@ -43,4 +43,4 @@ def unfitness(writer: Writer, speeds: SafeSpeeds, floor: Floor) -> Iterator[str]
     size_m, what = max(sizes_m(sheet, loads))
     if size_m > scanner.body_m + _ROUNDING:
         yield f"{what} measures {size_m:g} m. Raise equipment.scanner.body_m to that"
-    yield from objections_to(floor)
+    yield from objections_to(floor.tracks)

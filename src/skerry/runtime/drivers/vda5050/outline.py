@@ -1,7 +1,7 @@
 """How large a factsheet says that its vehicle is, as the side of a square round the point that it reports.
 
 The factsheet's envelopes may be outlines of the vehicle, or of its scanner's fields, which are rightly
-larger. The standard has no mark for that, so an envelope counts as the vehicle's unless its words name a field.
+larger. The standard has no mark for that, so an envelope is the vehicle's unless its words name a field.
 """
 
 import cmath

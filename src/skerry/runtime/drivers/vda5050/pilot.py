@@ -1,7 +1,7 @@
 """Takes one vehicle's messages, has the supervisor steer it, and gives the chassis's pose."""
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import islice
 from math import inf
 
@@ -20,6 +20,7 @@ from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart
 from skerry.runtime.drivers.vda5050.diagnosis import Diagnosis, Finding
 from skerry.runtime.drivers.vda5050.factsheet import Factsheet
+from skerry.runtime.drivers.vda5050.fatal_errors import FatalErrors
 from skerry.runtime.drivers.vda5050.fitness import unfitness
 from skerry.runtime.drivers.vda5050.headway import Headway
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
@@ -70,9 +71,11 @@ class Pilot:
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
         self._headway = Headway()
         self._diagnosis = Diagnosis()
+        self._fatal_errors = FatalErrors(is_version_3=writer.is_version_3)
         self._greetings = Attempts(2.0, most=3)
         self._is_greeted = True
         self._has_factsheet = False
+        self._paused: Collection[Cell] = ()
         self._obstacles: str | None = None  # once they have been looked for
         self._state: State | None = None
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
@@ -91,12 +94,15 @@ class Pilot:
         return self._writer.speed_m_s
 
     @property
-    def has_ids_in_digits(self) -> bool:
-        return self._writer.ids.digits > 0
+    def form_of_a_cancel(self) -> tuple[int, str]:
+        """A last will has to be written again if a factsheet changes this."""
+        return self._writer.ids.digits, self._writer.blocking_of(Kind.CANCEL)
 
     def fault(self) -> VehicleFault | None:
         if self._diagnosis.named:
             return self._diagnosis.named.fault
+        if self._supervisor.waits_for_a_resume:
+            return VehicleFault.ORDERED_TO_PAUSE
         relay = self._supervisor.relay
         return VehicleFault.IGNORES_TURNS if relay and relay.ignores_turns else None
 
@@ -115,6 +121,12 @@ class Pilot:
         relay = supervisor.relay or Relay(speeds, self._chart, self._writer, self._lifts, self._polling)
         supervisor.relay, relay.speeds = relay, speeds
 
+    def keep_out_of(self, paused: Collection[Cell]) -> None:
+        """The cells of the places that an operator has paused."""
+        if paused is not self._paused:
+            self._paused = paused
+            self._supervisor.keep_out_of(frozenset(paused))
+
     def on_message(self, topic: str, payload: bytes, now: float) -> None:
         try:
             shape = Factsheet if topic == "factsheet" else Connection
@@ -122,6 +134,8 @@ class Pilot:
         except (ValueError, RecursionError) as error:
             if topic == "state":
                 self.unheard_why = Finding(VehicleFault.UNREADABLE, "see vehicle_message_unreadable")
+            elif topic == "factsheet" and payload:  # an empty one only clears what the broker has kept
+                self._writer.unreadable, self._obstacles = str(error), None
             if str(error) != self._unreadable:
                 self._unreadable = str(error)
                 log.warning("vehicle_message_unreadable", extra={"topic": topic, "why": str(error)})
@@ -212,6 +226,7 @@ class Pilot:
         if self._config.ignore_loads:
             state.loads = None
         self._positions.place_loads(state)
+        state.needs_a_person = self._fatal_errors.need_a_person(state, self._supervisor.refused_at(now), now)
         was_away = self._state is None or self._polling.is_silent(now)
         if state.takes_orders and (was_away or not (self._state and self._state.takes_orders)):
             self._supervisor.begin_anew()
@@ -232,7 +247,7 @@ class Pilot:
 
     def _on_factsheet(self, sheet: Factsheet) -> None:
         self._has_factsheet = True
-        if sheet != self._writer.sheet:
+        if sheet != self._writer.sheet or self._writer.unreadable:
             self._writer.keep_to(sheet)
             self._obstacles = None
             self._supervisor.begin_anew()
@@ -244,7 +259,7 @@ class Pilot:
         floor, writer = self._chart.floor, self._writer
         chutes = [self._chart.stop_at(floor.cell_of(station)) for station in floor.eject_ids]
         relay = self._supervisor.relay
-        obstacles = [*writer.obstacles(), *(unfitness(writer.sheet, relay.speeds, floor) if relay else ())]
+        obstacles = [*writer.obstacles(), *(unfitness(writer, relay.speeds, floor) if relay else ())]
         obstacles += self._positions.obstacles(writer.sheet)
         return "; ".join(obstacles or islice(writer.parameters.confusions(chutes), 1))
 
@@ -303,6 +318,8 @@ class Pilot:
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
+            if self._may_move:
+                self._supervisor.stop(state, now)
             pose = self._unsettled(halted=True, stalled=True)
             # The lift may have moved another position's load, whose task has to learn that.
             shown = self._positions.sensed(state if verdict is Verdict.CONTRADICTED else None)
@@ -323,6 +340,7 @@ class Pilot:
             else:
                 done = self._supervisor.steer(aim, route, cell, state, now)
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
+            pose = replace(pose, halted=pose.halted or self._supervisor.waits_for_a_resume)
             pose = self._with_its_load(pose, aim, state, now, presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
             sight = self._headway.sight(followed, state, self._polling.heard_at)

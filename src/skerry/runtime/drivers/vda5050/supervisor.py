@@ -53,7 +53,10 @@ class Supervisor:
         self.waits_for_a_resume = False
         """The vehicle has come as near to its goal as a paused place lets it."""
         self._orders = Attempts(1.0)
-        self._edge: tuple[object, Cell | None] = None, None  # a question to `_edge_of_a_pause`, and its answer
+        self._edge: tuple[object, Cell | None] = (
+            None,
+            None,
+        )  # a question to `_edge_of_a_pause`, and its answer
         self._chart, self._writer, self._lifts = chart, writer, lifts
         self._polling, self._charging = polling, charging
         self._updates = Attempts(1.0, most=_PLAIN_ATTEMPTS)
@@ -75,7 +78,7 @@ class Supervisor:
 
     def keep_out_of(self, paused: frozenset[Cell]) -> None:
         if paused != self._chart.paused:
-            self._chart.paused = paused
+            self._chart.paused, self.waits_for_a_resume = paused, False
             self._orders.begin_anew()
             if (order := self.order) and not paused.isdisjoint(order.base[1:]):
                 order.is_void = True

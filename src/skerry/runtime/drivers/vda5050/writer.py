@@ -49,6 +49,7 @@ class Writer:
         self.sheet, lengths = sheet, sheet.protocol_limits.max_string_lens
         self.ids.keep_to(lengths.id_len, numerical=lengths.id_numerical_only)
         self.left_out.clear()
+        self.unreadable = ""
 
     @property
     def speed_m_s(self) -> float:
