@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from scipy.sparse.csgraph import dijkstra
 
+from skerry.floors.graph.curves import points_of
 from skerry.floors.layout import Rule, derive_layout
 from skerry.floors.layout.text import lanes_of
 from skerry.floors.routes import route
@@ -115,7 +116,9 @@ def test_an_order_from_the_middle_of_a_curve_has_the_rest_of_that_curve():
     assert (last.edge.id, *points[0], *points[-1]) == pytest.approx(
         ("A-B", first.node.x, first.node.y, 12, 0), abs=0.01
     )
-    assert len(last.edge.trajectory.knots) == len(points) + 2
+    part, whole = last.edge.trajectory, floor.tracks.edges[0].trajectory
+    assert (part.degree, len(part.knots), len(points)) == (whole.degree, len(whole.knots), len(whole.points))
+    assert np.abs(points_of(part)[:, None] - points_of(whole)).min(axis=1).max() < 0.3  # half a sample's step
 
 
 def test_a_vehicle_is_placed_by_its_map_and_its_last_node():

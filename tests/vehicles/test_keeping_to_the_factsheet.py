@@ -22,7 +22,8 @@ from tests.vehicles.virtual_agv import Agv
 
 
 def offering(*more):
-    usual = [{"actionType": kind} for kind in ("pick", "drop", "stateRequest")]
+    lifts = [{"actionType": kind, "actionParameters": [{"key": "stationName"}]} for kind in ("pick", "drop")]
+    usual = [*lifts, {"actionType": "stateRequest"}]
     return {"protocolFeatures": {"agvActions": [*more, *usual]}}
 
 

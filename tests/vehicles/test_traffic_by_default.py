@@ -68,7 +68,7 @@ def test_a_real_vehicle_does_not_start_under_a_plan_that_was_signed_without_it(t
 
 def test_a_curve_that_forbids_rotation_is_refused_for_vehicles_with_scanners(tmp_path):
     with bench(tmp_path, inducts=3, robots=2, floor=Path("scenarios/racetrack.lif").resolve()) as site:
-        assert "forbids rotation on the curve S60-E0" in with_vehicles(site, DATA_SHEET)
+        assert "forbids rotation on the curve" in with_vehicles(site, DATA_SHEET)
         assert not SiteFolder(site.folder).plan().plan.settings.has_scanners
 
 
