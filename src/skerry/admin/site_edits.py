@@ -122,9 +122,10 @@ def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
     has_sheet = equipment.declared is Real.VEHICLES and robots > 1 and equipment.scanner is not UNSET
     if has_sheet or (any_takes_orders(named) and equipment.needs_scanners_for(robots)):
         check_data_sheet_is_stated(folder.draft_file)
-        if objections := "; ".join(objections_to(draft.layout.tracks)):
-            raise BadInput(f"{folder.draft_file}: real vehicles share this floor, but {objections}")
         equipment = replace(equipment, traffic=equipment.traffic or TrafficSettings())
+    has_real_scanners = equipment.declared is Real.VEHICLES and equipment.scanner is not UNSET
+    if has_real_scanners and (objections := "; ".join(objections_to(draft.layout.tracks))):
+        raise BadInput(f"{folder.draft_file}: {objections}")
     return draft._replace(settings=replace(draft.settings, equipment=equipment))
 
 
