@@ -33,6 +33,12 @@ def unfitness(writer: Writer, speeds: SafeSpeeds, floor: Floor) -> Iterator[str]
             f"its speedMin is {body.speed_min:g}, and it has to keep to {least_m_s:.2f} m/s. "
             "Lower equipment.scanner.top_m_s, or widen its fields"
         )
+    if (
+        0
+        < (side_m := min(filter(None, (body.width, body.length)), default=0))
+        < scanner.smallest_m - _ROUNDING
+    ):
+        yield f"it measures only {side_m:g} m. Lower equipment.scanner.least_body_m to that"
     if body.acceleration_max > speeds.accel_m_s2 + _ROUNDING:
         yield f"its accelerationMax is {body.acceleration_max:g}. Raise equipment.accel_m_s2 to that"
     if 0 < (brake := abs(body.deceleration_max)) < scanner.brake_m_s2:
