@@ -2,8 +2,8 @@
 
 They have the faults of `transfer_nemesis` too. Either every vehicle has a load sensor, or every station has a
 gate's sensor, since a site with neither has said that it trusts its vehicles. Two mishaps are left out, since
-they look just like a delivery: a fall in a running drop at a chute with no sensor, and the loss of only one
-of two parcels that lie on each other.
+they look just like a delivery: a fall in a drop, or within a sensor's lag of its end, at a chute with no
+sensor, and the loss of only one of two parcels that lie on each other.
 
 A parcel that is struck can't be delivered as promised, so `owed` judges it. All others are judged as ever.
 """
@@ -13,7 +13,7 @@ from functools import partial
 
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label
-from skerry.transfer.hardware import Lift
+from skerry.transfer.hardware import SENSOR_LAG_S, Lift
 from skerry_testbed.checker import Violation
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -51,6 +51,7 @@ class DeckNemesis(TransferNemesis):
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         super().attach(simulation, bound)
         self._lifts: set[str] = set()  # that have had their chance of a fall
+        self._stuck: dict[NodeId, tuple[NodeId | None, float]] = {}  # by robot: where and when it last did
         self._share = self._rng.choice((0.05, 0.15, 0.3))
         simulation.physics.sticks = self._sticks
         simulation.physics.picks.comes_along = self._comes_along
@@ -82,6 +83,9 @@ class DeckNemesis(TransferNemesis):
         physics, sensors = self._simulation.physics, self._simulation.fleet.hardware.world.sensors
         began = physics.lifts.under_way.get(robot)
         station = began and physics.fleet_setup.floor.station_at(began.lift.cell)
+        stuck_at, since = self._stuck.get(robot, (None, 0.0))
+        if self._simulation.timeline.now <= since + SENSOR_LAG_S:
+            station = station or stuck_at
         if station and kind_of(station) is Kind.EJECT and not sensors[station].gate:
             return
         if aboard := physics.parcels.aboard(robot):
@@ -93,7 +97,9 @@ class DeckNemesis(TransferNemesis):
     def _sticks(self, robot: NodeId, lift: Lift, position: int) -> bool:
         """No sensor watches a reject lane, so there a vehicle with none has to be believed."""
         if sticks := (lift.delivers or self._has_load_sensor(robot)) and self._is_time_to_strike():
-            for label in self._simulation.physics.parcels.on(robot, position):
+            physics, now = self._simulation.physics, self._simulation.timeline.now
+            self._stuck[robot] = physics.fleet_setup.floor.station_at(lift.cell), now
+            for label in physics.parcels.on(robot, position):
                 self._strike(label, "stayed on its deck")
                 self._simulation.timeline.after(ms_of(_TAKEN_OFF_S), partial(self._take_off, robot, label))
         return sticks
