@@ -4,6 +4,7 @@ import pytest
 
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
+from skerry.cli.keys import _first_valid
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind
 from skerry.site_plan.succession import (
@@ -12,6 +13,7 @@ from skerry.site_plan.succession import (
     check_succession,
     describe,
     draft_of,
+    joins,
     needs_restart,
     successor,
     with_new_radio_key,
@@ -164,3 +166,13 @@ def test_a_name_that_rivals_gave_to_chutes_on_their_own_tracks_has_to_be_removed
     assert not left[at_far] and far.floor().xy(way_out) == joined.floor().xy(way_out)
     with pytest.raises(BadInput, match="edited from another plan"):
         successor(with_new_radio_key(west, [chute]), [far])
+
+
+def test_a_robot_is_revoked_though_rivals_gave_the_same_cells_to_their_own_chutes(folder):
+    """Bug 1668."""
+    rivals = [rival_with_a_chute(folder, *one).plan for one in (("FAR", -12 + 12j), ("WEST", -9 + 9j))]
+    drafts = [with_new_radio_key(rival, [0]) for rival in rivals]
+    joined = successor(_first_valid(joins(drafts, rivals), rivals), rivals)
+    assert joined.existing(*Kind).keys() == folder.plan().plan.existing(*Kind).keys() - {0}
+    for rival in rivals:
+        check_acceptable(Kind.INDUCT, rival, joined)
