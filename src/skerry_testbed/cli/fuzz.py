@@ -10,11 +10,12 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
-from skerry_testbed.fuzz.belt_cases import with_belt_cases
+from skerry_testbed.fuzz.belt_cases import with_belt_cases, with_lost_orders
 from skerry_testbed.fuzz.bundle_cases import with_bundles
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.counting_chutes import with_counting_chutes
+from skerry_testbed.fuzz.deck_cases import with_deck_cases
 from skerry_testbed.fuzz.distant_cases import with_distant_cases
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
@@ -71,6 +72,7 @@ def fuzz(
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     The ten million from 140,000,000 have late parcels and lost belt files, and one is run for every four.
+    Of those, the last million lose orders to pick instead, and one is run for every sixteen.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     From 350,000,000 on, their plans also change the radio's key.
@@ -83,6 +85,7 @@ def fuzz(
     Those from 1,000,000,000 on have stands that a person tends, and one is run for every four.
     Those from 1,050,000,000 on have a person who swaps parcels, and one is run for every eight.
     Those from 1,100,000,000 on break drops at chutes that only count, and one is run for every sixteen.
+    Those from 1,200,000,000 on have parcels that fall, stick or come in twos, and one is run for every four.
     Those from 2,000,000,000 on give most kinds several load positions, and one is run for every two.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
@@ -98,11 +101,13 @@ def fuzz(
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_belt_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_lost_orders(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_upkeep_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_distant_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_stands(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_slips(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_counting_chutes(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_deck_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_bundles(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
