@@ -24,8 +24,9 @@ class CountingSite(BlindSite):
         super().start(node)
 
     def begin_a_drop(self):
+        self.run(70)  # a counter can't tell just after its start
         self.submit("P")
-        self.run(100, until=self.dropper)
+        self.run(30, until=self.dropper)
         return self.dropper()
 
     def dropper(self):

@@ -52,6 +52,11 @@ class Drop:
             self._history += (step,) * is_new
 
     @property
+    def is_shown(self) -> bool:
+        """The sensor shows the load."""
+        return self._was_shown and not self._history
+
+    @property
     def has_let_go(self) -> bool:
         """The load has gone in a way that may yet be a delivery."""
         return bool(self._history) and not self.is_in_doubt

@@ -121,6 +121,7 @@ class Lifts:
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
         self._attempt: _Attempt | None = None
         self._drop = Drop(deck.lift, was_shown=deck.was_loaded) if deck.lift and deck.lift.delivers else None
+        self._driven_at = -inf  # when the vehicle last drove or turned, since that drop has been wanted
         self._finished: deque[str] = deque(maxlen=_FINISHED_KEPT)
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
@@ -149,6 +150,8 @@ class Lifts:
         times = [self._settled_at, self._sensed_from]
         if self._inherited or self._has_a_lift_to_make:
             times.append(self._back_at + SENSOR_LAG_S)
+        if self._has_a_lift_to_make and self._drop and self._drop.is_shown:
+            times.append(self._driven_at + SENSOR_LAG_S)
         if (attempt := self._attempt) and attempt.is_displaced:
             times.append(attempt.stands_since + SENSOR_LAG_S)
         return min(filter(self._polling.awaits_a_state_from, times), default=inf)
@@ -246,6 +249,8 @@ class Lifts:
                 self.was_a_pick = state.own_kind is Kind.PICK
                 self._attempt = self._found(state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
         self._note_actions(state, now)
+        if previous and state.own_kind is Kind.DRIVE and _has_driven(previous, state):
+            self._driven_at = now
         if attempt := self._attempt:
             attempt.was_pushed |= was_pushed
             attempt.was_left_aside |= was_pushed and not state.is_stopped
@@ -277,6 +282,7 @@ class Lifts:
             return
         if (drop := self._drop_of(aim)) is None:
             drop = self._drop = Drop(aim)
+            self._driven_at = -inf  # the robot has waited for the sensor after its own drive
             self._note_the_drop(state)
         if not (attempt := self._attempt) or attempt.lift != aim.id:
             return
@@ -348,6 +354,10 @@ class Lifts:
     def stage_of(self, lift: Lift) -> Stage | None:
         return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
 
+    def watches_the_load(self, lift: Lift) -> bool:
+        """Whether this is a drop that the vehicle's own sensor may have to show."""
+        return (drop := self._drop_of(lift)) is not None and drop.is_shown
+
     def may_order(self, lift: Lift) -> bool:
         """Asked only after a verdict of CLEAR, for a lift that is not done."""
         attempt = self._attempt
@@ -358,6 +368,8 @@ class Lifts:
             or self.is_displaced(lift)
         ):
             return False
+        if self.watches_the_load(lift) and self._polling.read_up_to < self._driven_at + SENSOR_LAG_S:
+            return False  # the parcel may have fallen in that move
         if attempt and attempt.stage is Stage.ORDERED:
             return self._polling.read_up_to >= attempt.since + _SETTLE_S
         if attempt is None or attempt.lift != lift.id:
@@ -476,6 +488,11 @@ class Lifts:
 def _has_restarted(previous: State, state: State) -> bool:
     is_another = state.header_id == previous.header_id and state.order_id != previous.order_id
     return is_another or state.header_id < previous.header_id
+
+
+def _has_driven(previous: State, state: State) -> bool:
+    nodes = [(one.order_id, one.last_node_sequence_id) for one in (previous, state)]
+    return previous.driving or state.driving or nodes[0] != nodes[1]
 
 
 def _has_forgotten_all(previous: State, state: State) -> bool:
