@@ -224,6 +224,28 @@ def test_a_parcel_that_a_robot_comes_back_for_has_a_trip_of_its_own():
     assert all(first != second for first, second in trips)
 
 
+def test_so_has_one_whose_station_restarts_in_that_pick():
+    """Bugs 2980 and 3452. The station then has no sign of its own that the robot has been away."""
+    trips = []
+    for delay_ms in range(0, 12, 2):
+        site = Site()
+        site.submit("a", EAST)
+        site.submit("b", EAST)
+        assert site.run(60, partial(site.of, events.Handover), step_s=0.001)
+        site.run(delay_ms / 1000)
+        site.crash(HOME, for_s=20)
+        assert site.run(60, site.drops)
+        if len(site.of(events.Handover)) == 1:
+            robot = site.simulation.hosts[0].node
+            assert site.run(
+                60, lambda robot=robot: robot._state.handling and robot._state.cell in robot._floor.inducts
+            )
+            site.crash(HOME, for_s=4)
+            assert site.run(60, lambda site=site: len(site.drops()) == 2)
+            trips.append((site.status("a").trip, site.status("b").trip))
+    assert trips and all(first != second for first, second in trips)
+
+
 @pytest.mark.parametrize("has_dropped", [False, True])
 def test_a_lost_robots_parcels_are_unconfirmed_if_a_drop_may_have_taken_the_wrong_one(has_dropped):
     """Bug 2981."""

@@ -402,6 +402,9 @@ class InterlockedBelt:
     def evidence(self, task: str) -> ParcelEvidence:
         return self._stored_evidence.get(task) or self._end.evidence(task)
 
+    def began_a_trip(self, task: str) -> bool:
+        return self._end.began_a_trip == task
+
     def is_unseen(self, task: str) -> bool:
         return task in self._end.orders and self._end.is_unseen(task)
 

@@ -123,6 +123,8 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: ParcelEvidence = ParcelEvidence.NONE  # that a lift which it has made has moved anything
     is_given_up: bool = False  # it began this pick, which has failed; at a blind stand it won't repeat it
+    spare: str = ""  # it keeps the later fields in their places
+    begins_a_trip: bool = False  # nothing was aboard before this pick; from protocol level 2 on
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):

@@ -88,6 +88,7 @@ class _Order:
     has_failed: bool = False  # its vehicle began the lift, moved nothing, and then said that it won't come
     has_missed: bool = False  # as in the latest `Begun`
     is_seen_by_a_person: bool = False  # its parcel, on the belt, since the pick has missed it
+    begins_a_trip: bool = False  # as in its `Ended`
     has_others: bool = False  # aboard, so that a parcel which passes may be one of those
     was_unread: bool = False  # its hardware was silent at some time during the lift
 
@@ -121,6 +122,7 @@ class StationEnd:
         self.orders: dict[str, _Order] = {}
         self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
         self._last_moved: dict[str, ParcelEvidence] = {}
+        self.began_a_trip = ""  # the task of the order that has just ended, if its vehicle has said so
         self.now = 0.0
 
     def hold(self, task: str, robot: NodeId, *, name: bytes = b"") -> Held | None:
@@ -308,6 +310,7 @@ class StationEnd:
             return Transfer.REFUTED
         elif (verdict := self.verdict(task)) is Verdict.MOVED:
             self._last_moved = {task: self.evidence(task)}
+            self.began_a_trip = task if order.begins_a_trip else ""
             self.forget(task)
             return Transfer.MOVED
         elif order.state is OrderState.MOVED:
@@ -414,6 +417,7 @@ class StationEnd:
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
                 order.evidence = answer.evidence & ParcelEvidence.OF_A_VEHICLE
+                order.begins_a_trip = answer.begins_a_trip
             case Ended(is_given_up=True) if order.go.goes_by_order:
                 order.is_given_up = True
             case Ended():

@@ -168,7 +168,7 @@ class VehicleEnd:
         """Whether a drop that is done is shown to have taken its parcel. None while its chute may tell."""
         if not lift.delivers or self._file.deck.was_loaded or not self._bare_word:
             return True
-        if self._context.plan_port.protocol_level < 2:  # no chute can be asked
+        if not self._has_level_2:  # no chute can be asked
             return False
         inquiry = self.inquire(lift)
         self.on_lift_ended()
@@ -181,6 +181,10 @@ class VehicleEnd:
         station = id_of(lift.station)
         if sealed := seal(question, self._context, station):
             self._dock.send(station, sealed)
+
+    @property
+    def _has_level_2(self) -> bool:
+        return self._context.plan_port.protocol_level >= 2
 
     @property
     def _is_loaded(self) -> bool | None:
@@ -447,6 +451,7 @@ class VehicleEnd:
             may_be_withdrawn=go.may_withdraw,
             goes_by_order=go.goes_by_order,
             emptied=deck.emptied,
+            first_pick=lift.id if self._has_level_2 and not deck.labels else deck.first_pick,
         )
         self.begin(lifting)
 
@@ -509,7 +514,8 @@ class VehicleEnd:
         deck, number = self._file.deck, self._file.deck.position_of(go.task)
         is_aboard = number is not None and self.pose is not None and self.pose.sensor(number).loaded
         was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
-        return Ended(go.nonce, True, evidence=self.evidence(go.task, is_aboard or was_aboard))
+        evidence = self.evidence(go.task, is_aboard or was_aboard)
+        return Ended(go.nonce, True, evidence=evidence, begins_a_trip=go.hold.hex() == deck.first_pick)
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

@@ -39,6 +39,11 @@ class _Trip:
     tour: tuple[Stop, ...] = ()
 
 
+def first_trip_of(row: Row) -> int:
+    """The number of a trip that begins with this parcel."""
+    return row.serial % TRIP_MAX + 1
+
+
 class Filling:
     def __init__(
         self,
@@ -66,7 +71,7 @@ class Filling:
         if award.aboard and (trip := self._trips.get(award.robot)):
             trip.tasks = (*(row.task for row in self._given_to(award.robot)), award.task)
         else:
-            number = self._ledger.rows[award.task].serial % TRIP_MAX + 1
+            number = first_trip_of(self._ledger.rows[award.task])
             trip = self._trips[award.robot] = _Trip(number, (award.task,))
         return trip.number
 

@@ -25,7 +25,7 @@ from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_list import correct_belt_list, unaccounted_for
 from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
-from skerry.induct.loading.filling import Filling
+from skerry.induct.loading.filling import Filling, first_trip_of
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.pairing import Pairing
@@ -407,8 +407,7 @@ class HandoverControl:
         if was_held and loading.stage is Stage.LIFTING:
             self._filling.on_lifting(loading)
         elif loading.stage is Stage.MOVED:
-            if loading.was_put_off:
-                self._renumber_if_left_behind(loading, now)
+            self._renumber_if_left_behind(loading, now)
             self._filling.on_pickup(loading, now)
             self._record_pickup(loading, now)
             self._queue.on_pickup(loading, now)
@@ -419,15 +418,18 @@ class HandoverControl:
                 self._recorder.event("parcel_wedged", task=loading.task, remedy="take it off the belt")
 
     def _renumber_if_left_behind(self, loading: Loading, now: float) -> None:
-        """A robot that has come back for a parcel, after it has taken others to a chute, begins a new trip.
+        """A robot that has come back for a parcel, after it has got rid of the others, begins a new trip.
 
         The trip of the row with more call-offs wins a join, so this counts as one.
         """
         rows = self._ledger.rows
         if (row := rows.get(loading.task)) is None or not (row.trip and row.open):
             return
-        others = (one for one in rows.values() if (one.carrier, one.trip) == (row.carrier, row.trip))
-        if any(one.permits or one.rejected for one in others):
+        is_left_behind = row.trip != first_trip_of(row) and self._belt.began_a_trip(row.task)
+        if loading.was_put_off and not is_left_behind:  # below protocol level 2, no vehicle says that
+            others = (one for one in rows.values() if (one.carrier, one.trip) == (row.carrier, row.trip))
+            is_left_behind = any(one.permits or one.rejected for one in others)
+        if is_left_behind:
             trip = self._filling.on_ordered(Award(row.task, loading.robot, loading.speed_m_s, now))
             self._ledger.write(replace(row, trip=trip, call_offs=row.call_offs + 1))
 
