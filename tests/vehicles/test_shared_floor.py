@@ -175,9 +175,9 @@ def test_a_load_that_goes_on_the_way_to_its_chute_is_no_delivery():
     robot.lift = Lift("a2", "drop", route[5], "eject-0")
     assert fleet.advance(40, lambda: robot.pose.cell != route[0])
     robot.agv.aboard = 0
-    assert fleet.advance(45, lambda: robot.pose.loaded is False)
-    assert robot.pose.handled_elsewhere
-    assert not robot.pose.done
+    assert fleet.advance(45, lambda: robot.pose.restarted or robot.pose.done)
+    assert robot.pose.restarted and not robot.pose.done
+    assert not fleet.advance(90, lambda: robot.pose.done) and len(robot.agv.lifts) == 1
 
 
 def listing(*names):
