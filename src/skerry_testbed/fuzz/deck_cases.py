@@ -32,7 +32,7 @@ _CAME = "came on with another"
 
 def with_deck_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
     """These seeds, and one of this kind for every fourth plain one."""
-    chosen = (seed for seed in plain if seed % 4 == 0 and 0 <= seed < len(DECK_SEEDS))
+    chosen = (seed for seed in plain if seed % 4 == 1 and 0 <= seed < len(DECK_SEEDS))
     return [*seeds, *(DECK_SEEDS[seed // 4] for seed in chosen)]
 
 
