@@ -12,6 +12,7 @@ pytestmark = pytest.mark.full
 MODEL = Path(__file__).with_name("grants.pml")
 ROLL = MODEL.with_name("roll.pml")
 NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
+ONE_SNAPSHOT = "LOST_DISKS=1 SNAPSHOTS=1"
 CONTACT = "pan:1: assertion violated (((base[me]+"
 
 
@@ -94,8 +95,9 @@ def test_each_good_ending_is_reached(ending, tmp_path):
     assert "pan:1: assertion violated" in report and CONTACT not in report
 
 
-def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(tmp_path):
-    report = spin(tmp_path, model_file=ROLL)
+@pytest.mark.parametrize("disks", ["LOST_DISKS=3", ONE_SNAPSHOT])
+def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(disks, tmp_path):
+    report = spin(tmp_path, *disks.split(), model_file=ROLL)
     assert "errors: 0" in report
     assert not re.search("Search not completed|too small", report)
 
@@ -104,11 +106,14 @@ def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(tmp_path):
     "bug",
     [
         "GRANT_ON_ONE_KEEPERS_WORD",
-        "TRUST_TWO_DISKS",
+        f"TRUST_TWO_DISKS {ONE_SNAPSHOT}",
+        "TRUST_ANY_DISK",
+        "JOIN_AN_OPEN_CALL",
+        "TAKE_AN_EARLIER_LIFES_CALL",
         "KEEP_A_ROLL_FOR_AN_EARLIER_LIFE",
         "KEEP_AN_OLDER_SERIAL",
-        "LOST_DISKS=2",  # a limit, and no bug
+        "LOST_DISKS=2 SNAPSHOTS=1",  # a limit, and no bug
     ],
 )
 def test_each_rule_of_the_keepers_is_needed(bug, tmp_path):
-    assert "pan:1: assertion violated" in spin(tmp_path, bug, model_file=ROLL)
+    assert "pan:1: assertion violated" in spin(tmp_path, *bug.split(), model_file=ROLL)

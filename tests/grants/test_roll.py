@@ -3,7 +3,7 @@
 from operator import call
 
 from skerry.grants.messages import Ask, Report
-from skerry.grants.roll import LISTED_S, Keeper, Roll
+from skerry.grants.roll import LISTED_S, Keeper, Roll, take_rolls_from
 from skerry.grants.wire import KeepRoll, ReadRoll, RollRead
 from skerry.model.ports import DiskError
 

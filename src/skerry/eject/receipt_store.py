@@ -240,7 +240,7 @@ class ReceiptStore:
                 if key == DISK_NEW:
                     self.disk_is_new = True
                     self._recorder.event("disk_is_new")
-                elif not key.startswith("chute/"):  # those are other modules' entries
+                elif not key.startswith(("chute/", "traffic/")):  # those are other modules' entries
                     yield msgpack.decode(value, type=ReceiptEntry)
             except (DecodeError, UnicodeDecodeError):
                 self._recorder.count("disk_unreadable")

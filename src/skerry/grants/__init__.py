@@ -9,6 +9,7 @@ cell. Silence therefore costs only speed. journal/2240-grants-at-crossings.md ha
     owner       an owner's rules
     roll_call   waits until some robots have finished what they had begun
     roll        the robots that an owner may have granted to, which five stations store for it
+    fleet_calls one roll call of all robots, for every owner whose roll is lost
 
 The rest only carries those messages, and no safety rests on it:
 

@@ -1,5 +1,6 @@
 """An owner at work: it ties the `Owner` to its roll, and to the search for robots."""
 
+from collections.abc import Collection
 from math import inf
 
 from skerry.grants.messages import Call, Grant, Report, Wait
@@ -7,7 +8,7 @@ from skerry.grants.owner import Duties, Owner
 from skerry.grants.roll import Roll, Send
 from skerry.grants.search import Search
 from skerry.grants.terms import Terms
-from skerry.grants.wire import ROBOTS_A_MESSAGE, RollKept, RollRead, WaitsFor
+from skerry.grants.wire import ROBOTS_A_MESSAGE, CallFleet, FleetCalled, Message, RollKept, RollRead, WaitsFor
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
@@ -21,7 +22,7 @@ class Ownership:
         self.owner: Owner | None = None
         """It is made once the roll has been read."""
         self._context, self._search, self._send = context, search, send
-        self._roll = Roll(life, terms.keepers, send, self._may_hold_a_grant)
+        self._roll = Roll(life, terms.keepers, self._send_for_the_roll, self._may_hold_a_grant)
         self.overhear = self._roll.overhear
         self._duties = self._duties_under(terms)
         self._called_since = self._complain_at = -inf
@@ -40,17 +41,23 @@ class Ownership:
         for robot, answer in self.owner.on_report(report, now):
             self._tell(robot, answer)
 
-    def on_keeper(self, keeper: NodeId, life: int, reply: RollRead | RollKept, now: float) -> None:
+    def on_keeper(self, keeper: NodeId, life: int, reply: RollRead | RollKept | FleetCalled, now: float) -> None:
         roll, context = self._roll, self._context
         if isinstance(reply, RollRead):
             roll.on_read(keeper, life, reply)
-        else:
+        elif isinstance(reply, RollKept):
             roll.on_kept(keeper, life, reply)
+        else:
+            roll.on_fleet_called(reply.life)
         if self.owner:
             self._review(self.owner, now)
         elif roll.inherited is not None:
             self.owner = Owner(context.me, self._duties, roll.inherited, roll, context.random)
             self._called_since = now
+
+    def on_fleet_lacks(self, robots: Collection[NodeId], now: float) -> None:
+        if self.owner is None:
+            self._complain(robots, now)
 
     def step(self, now: float) -> float:
         return self._roll.step(now)
@@ -63,12 +70,20 @@ class Ownership:
         grants, missing = owner.open_grants(), owner.roll_call.missing
         stuck = {grant.robot for grant, at in grants.items() if now >= at + _COMPLAIN_AFTER_S}
         stuck |= missing if now >= self._called_since + _COMPLAIN_AFTER_S else set()
-        if (stuck := set(filter(self._search.has_lost, stuck))) and now >= self._complain_at:
-            self._complain_at = now + COMPLAIN_EVERY_S
-            for keeper in self._roll.keepers:
-                self._send(keeper, WaitsFor(tuple(sorted(stuck)[:ROBOTS_A_MESSAGE])))
+        self._complain(set(filter(self._search.has_lost, stuck)), now)
         questions: dict[Grant | Call, set[NodeId]] = {owner.roll_call.call: missing} if missing else {}
         return questions | {one: {one.robot} for one, at in grants.items() if now >= at + _QUESTION_AFTER_S}
+
+    def _complain(self, robots: Collection[NodeId], now: float) -> None:
+        if robots and now >= self._complain_at:
+            self._complain_at = now + COMPLAIN_EVERY_S
+            for keeper in self._roll.keepers:
+                self._send(keeper, WaitsFor(tuple(sorted(robots)[:ROBOTS_A_MESSAGE])))
+
+    def _send_for_the_roll(self, keeper: NodeId, message: Message) -> None:
+        """Below protocol level 2 a keeper may be unable to call the fleet, so this station does that."""
+        calls_itself = isinstance(message, CallFleet) and self._context.plan_port.protocol_level < 2
+        self._send(self._context.me if calls_itself else keeper, message)
 
     def _may_hold_a_grant(self) -> set[NodeId]:
         assert self.owner is not None, "the roll is revised only after it has been read"

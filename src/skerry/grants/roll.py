@@ -4,11 +4,14 @@ The owner grants only to a robot whose listing most of the *keepers* have stored
 holds nothing and has not asked for a while. After a start it reads the roll back, and calls only those
 robots. So a robot that is mute, or was switched off some time ago, keeps no owner from granting.
 
-A keeper's record is *current* if the owner has written it since that keeper started. A read needs so many
-current records that one of them must have had the last write, or else a record from every keeper.
+A keeper's record is *current* if the owner has written it since that keeper started. It is *intact* if the
+owner wrote it to the disk that the keeper has now. A read needs so many current records that one of them must
+have had the last write, or else as many intact ones and an answer from every keeper. An empty disk proves
+nothing. So until its read succeeds, the owner also has the whole fleet called (`fleet_calls.py`).
 
-If more than two keepers' disks have gone back, those records may lack a holder, and nothing shows that. So an
-owner first listens for a moment. If its read then rests on disks, it also calls the holders that it heard.
+A snapshot of a keeper's whole file system passes for intact. If three keepers' disks go back at once and one
+is a snapshot, the records may lack a holder, and nothing shows that. So an owner first listens for a moment,
+and unless its read rests on current records, it also calls the holders that it heard.
 """
 
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
@@ -19,20 +22,22 @@ from math import inf
 from msgspec import DecodeError, msgpack
 
 from skerry.grants.messages import Report
-from skerry.grants.wire import ROBOTS_A_MESSAGE, KeepRoll, Message, ReadRoll, RollKept, RollRead
+from skerry.grants.wire import ROBOTS_A_MESSAGE, CallFleet, KeepRoll, Message, ReadRoll, RollKept, RollRead
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Disk, DiskError
+from skerry.model.ports import DISK_RESTORED, Disk, DiskError
 
 LISTED_S = 20.0
 """A robot stays on the roll for so long after its last request."""
 _LISTENS_S = 2.5  # a robot that stands sends a beacon each second
 _NEARBY_S = 2.0
 _REPEAT_S = 0.5
+_READ_AGAIN_S = 1.0  # once some keeper has answered, since a call of the fleet may take long
 _REFRESH_S = 20.0  # at most, between two writes, so a keeper that has restarted soon has a current record
 _SYNC_GAP_S = 0.05  # a keeper stores all that comes within this time at once
 _KEY = "traffic/roll/"
 
 Send = Callable[[NodeId, Message], None]
+Rolls = dict[NodeId, tuple[NodeId, ...]]  # by the owner
 
 
 class Roll:
@@ -47,6 +52,7 @@ class Roll:
         """The robots that may hold a grant of an earlier start. It is None until the roll has been read."""
         self._life, self._send = life, send
         self._reads: dict[NodeId, RollRead] = {}
+        self._answering: set[NodeId] = set()  # the keepers that have answered the last round of reads
         self._lives: dict[NodeId, int] = {}
         self._kept: dict[NodeId, int] = {}  # the highest serial that each keeper has stored
         self._serial = 1  # it rises with each change
@@ -97,14 +103,22 @@ class Roll:
         if read.life != self._life or self.inherited is not None:
             return
         self._reads[keeper], self._lives[keeper] = read, life
+        self._answering.add(keeper)
         reads = [self._reads[keeper] for keeper in self.keepers if keeper in self._reads]
-        if len(current := [read for read in reads if read.is_current]) > len(self.keepers) - self._majority:
-            self.inherited = {robot for read in current for robot in read.robots}
-        elif len(reads) == len(self.keepers):
-            self.inherited = {robot for read in reads for robot in read.robots} | self._overheard
-        else:
-            return
-        self._listed = dict.fromkeys(sorted(self.inherited), self._serial)
+        may_lack_the_last_write = len(self.keepers) - self._majority
+        sound = sum(read.is_current or read.is_intact for read in reads)
+        if len(current := [read for read in reads if read.is_current]) > may_lack_the_last_write:
+            self._inherit({robot for read in current for robot in read.robots})
+        elif len(reads) == len(self.keepers) and sound > may_lack_the_last_write:
+            self._inherit({robot for read in reads for robot in read.robots} | self._overheard)
+
+    def on_fleet_called(self, life: int) -> None:
+        """A holder that was overheard may be one that this station's plan lacks."""
+        if life == self._life and self.inherited is None:
+            self._inherit(self._overheard)
+
+    def _inherit(self, robots: set[NodeId]) -> None:
+        self.inherited, self._listed = robots, dict.fromkeys(sorted(robots), self._serial)
 
     def on_kept(self, keeper: NodeId, life: int, kept: RollKept) -> None:
         if kept.life != self._life:
@@ -126,12 +140,21 @@ class Roll:
         if now < self._send_at:
             return self._send_at
         self._send_at = now + _REPEAT_S
-        for keeper in lagging:
-            if self.inherited is None:
-                self._send(keeper, ReadRoll())
-            elif len(self._listed) <= ROBOTS_A_MESSAGE:  # what was read from several keepers may be longer
+        if self.inherited is None:
+            self._read(now)
+        elif len(self._listed) <= ROBOTS_A_MESSAGE:  # what was read from several keepers may be longer
+            for keeper in lagging:
                 self._send(keeper, KeepRoll(self._lives.get(keeper, 0), self._serial, tuple(self._listed)))
         return self._send_at
+
+    def _read(self, now: float) -> None:
+        """All owners ask the first keeper that answers, so that one call of the fleet serves them."""
+        answering, self._answering = self._answering, set()
+        if (caller := next(filter(answering.__contains__, self.keepers), None)) is not None:
+            self._send_at = now + _READ_AGAIN_S
+            self._send(caller, CallFleet())
+        for keeper in self.keepers:
+            self._send(keeper, ReadRoll())
 
     def _lagging(self) -> list[NodeId]:
         return [keeper for keeper in self.keepers if self._kept.get(keeper, 0) < self._serial]
@@ -145,17 +168,25 @@ class Keeper:
     """It stores the rolls of all owners. `when_synced` acts once the disk has all that was committed."""
 
     def __init__(
-        self, life: int, disk: Disk, when_synced: Callable[[Callable[[], object]], object], send: Send
+        self,
+        life: int,
+        disk: Disk,
+        rolls: Rolls,
+        when_synced: Callable[[Callable[[], object]], object],
+        send: Send,
     ) -> None:
+        """`rolls` are those of `take_rolls_from`."""
         self._life, self._disk, self._when_synced, self._send = life, disk, when_synced, send
-        self._rolls = dict(_rolls_in(disk.load()))
+        self._rolls = rolls
         self._written: dict[NodeId, tuple[int, int]] = {}  # since this start: the owner's life and the serial
         self._unsynced: dict[str, bytes | None] = {}
         self._sync_at = -inf
         self._owed: set[NodeId] = set()
 
-    def on_read(self, owner: NodeId, life: int) -> None:
-        self._send(owner, RollRead(life, self._rolls.get(owner, ()), owner in self._written))
+    def on_read(self, owner: NodeId, life: int, *, may_vouch: bool) -> None:
+        """Only a station that would notice a restored disk may vouch that a record is intact."""
+        is_intact = may_vouch and owner in self._rolls
+        self._send(owner, RollRead(life, self._rolls.get(owner, ()), owner in self._written, is_intact))
 
     def on_keep(self, owner: NodeId, life: int, roll: KeepRoll) -> None:
         """A roll that was sent before this start may be older than one that the last start had stored."""
@@ -165,9 +196,9 @@ class Keeper:
         known_life, serial = self._written.get(owner, (life, 0))
         if known_life != life or roll.serial > serial:
             self._written[owner] = life, roll.serial
-            if roll.robots != self._rolls.get(owner, ()):
+            if roll.robots != self._rolls.get(owner):
                 self._rolls[owner] = roll.robots
-                self._unsynced[f"{_KEY}{owner}"] = msgpack.encode(roll.robots) if roll.robots else None
+                self._unsynced[f"{_KEY}{owner}"] = msgpack.encode(roll.robots)
         self._owed.add(owner)
 
     def step(self, now: float) -> float:
@@ -187,6 +218,15 @@ class Keeper:
         for owner in owed:
             self._when_synced(partial(self._send, owner, RollKept(*self._written[owner])))
         return inf
+
+
+def take_rolls_from(disk: Disk) -> Rolls:
+    """It erases those of a restored disk. Call it before the ledgers, which take that disk's mark away."""
+    stored = disk.load()
+    if DISK_RESTORED not in stored:
+        return dict(_rolls_in(stored))
+    disk.commit({key: None for key in stored if key.startswith(_KEY)})
+    return {}
 
 
 def _rolls_in(stored: Mapping[str, bytes]) -> Iterable[tuple[NodeId, tuple[NodeId, ...]]]:

@@ -1,13 +1,13 @@
 """All that a station does for traffic. Each is a relay, most are owners, and five are keepers.
 
-An induct station also confirms robots' plans. The first keeper calls the roll of a plan that crawls, once
-every induct station holds that plan (`site_plan/rights.py`).
+An induct station also confirms robots' plans. The first one in service calls the roll of a plan that crawls,
+once every induct station in service holds that plan (`site_plan/rights.py`).
 
 No frame that only asks for a crossing wakes an induct station, and an eject station naps between frames.
 So while robots ask nearby, a station reads its radio every `_POLL_S`, and takes all that has come at once.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass
 from math import inf
 
@@ -16,11 +16,12 @@ from msgspec.structs import replace
 
 from skerry.grants import wire as wired
 from skerry.grants.beacons import report_in
+from skerry.grants.fleet_calls import FleetCalls
 from skerry.grants.frames import BODY_AT, BODY_END, FRAME, MARK, NO_DIGEST, SENDER, SENT_S, TrafficFrames
 from skerry.grants.messages import Report, ThisPlan
 from skerry.grants.ownership import COMPLAIN_EVERY_S, Ownership
 from skerry.grants.relay import Relay
-from skerry.grants.roll import Keeper
+from skerry.grants.roll import Keeper, Rolls
 from skerry.grants.roll_call import FleetRollCall
 from skerry.grants.search import Search
 from skerry.grants.terms import Terms
@@ -41,8 +42,10 @@ class StationPorts:
     dock: Link
     wire: Link
     disk: Disk
+    rolls: Rolls  # that were on the disk at the start
     when_synced: Callable[[Callable[[], object]], object]  # acts once the disk has all that was committed
     has_confirmed_plan: Callable[[], bool] = bool  # only an induct station's answer counts
+    retired: Set[NodeId] = frozenset()  # as far as an induct station knows
 
 
 class TrafficStation:
@@ -52,6 +55,7 @@ class TrafficStation:
         self._wire = wired.open_traffic_wire(context, ports.wire)
         self._relay = Relay(context, terms, self._frames, ports.radio, ports.dock, self._send)
         self._search = Search(context, self._send)
+        self._fleet_calls = FleetCalls(context.me, context.random, self._send)
         self.ownership: Ownership | None = None
         self._keeper: Keeper | None = None
         self._inbox: list[tuple[NodeId, int, wired.Message]] = []
@@ -64,26 +68,32 @@ class TrafficStation:
         self._frames.use_key(key)
         self._wire.on_plan()
         self._search.on_plan()
+        self._fleet_calls.on_plan()
         self._take_up(terms)
 
     def _take_up(self, terms: Terms) -> None:
         """A station that has once been an owner stays one, since its grants may be open."""
         self._terms = self._relay.terms = terms
         self._plan_call: FleetRollCall | None = None
-        self._plan_lackers = set(self._context.ledger_stations)
+        self._plan_holders: set[NodeId] = set()
         life, ports = self._wire.incarnation, self._ports
         if self.ownership:
             self.ownership.on_plan(terms)
         elif self._me in terms.cells_of:
             self.ownership = Ownership(self._context, terms, life, self._search, self._send)
         if self._keeper is None and self._me in terms.keepers:
-            self._keeper = Keeper(life, ports.disk, ports.when_synced, self._send)
+            self._keeper = Keeper(life, ports.disk, ports.rolls, ports.when_synced, self._send)
 
     def plan_waits_for(self) -> set[NodeId] | None:
         """The stations or robots that have yet to answer the plan's roll call. None at other stations."""
-        if not self._terms.crawls or self._me != self._terms.keepers[0]:
+        if not self._terms.crawls or self._me != min(in_service := self._in_service(), default=None):
             return None
-        return self._plan_call.missing if self._plan_call else self._plan_lackers
+        if self._plan_call is None and (lackers := in_service - self._plan_holders):
+            return lackers
+        return self._plan_call.missing if self._plan_call else {self._me}
+
+    def _in_service(self) -> set[NodeId]:
+        return set(self._context.ledger_stations) - self._ports.retired
 
     def awaited_robots(self) -> dict[NodeId, list[NodeId]]:
         """Each robot that has long kept owners from granting, with those owners. Only keepers know."""
@@ -176,16 +186,21 @@ class TrafficStation:
             case wired.Seek():
                 self._relay.on_seek(sender, message, now)
             case wired.ReadRoll() if self._keeper:
-                self._keeper.on_read(sender, life)
+                may_vouch = kind_of(self._me) is Kind.INDUCT and self._context.plan_port.protocol_level >= 2
+                self._keeper.on_read(sender, life, may_vouch=may_vouch)
             case wired.KeepRoll() if self._keeper:
                 self._keeper.on_keep(sender, life, message)
-            case wired.RollRead() | wired.RollKept() if self.ownership:
+            case wired.CallFleet():
+                self._fleet_calls.on_ask(sender, life, now)
+            case wired.RollRead() | wired.RollKept() | wired.FleetCalled() if self.ownership:
                 self.ownership.on_keeper(sender, life, message, now)
+            case wired.FleetLacks(robots) if self.ownership:
+                self.ownership.on_fleet_lacks(robots, now)
             case wired.WaitsFor(robots):
                 self._complaints[sender] = robots, now + 2.5 * COMPLAIN_EVERY_S
             case wired.HoldsPlan(self._terms.plan) if self._plan_call is None:
-                self._plan_lackers.discard(sender)
-                if not self._plan_lackers:
+                self._plan_holders.add(sender)
+                if self._plan_holders >= self._in_service():
                     terms, random = self._terms, self._context.random
                     self._plan_call = FleetRollCall(self._me, terms.plan, terms.robots, random)
 
@@ -197,10 +212,15 @@ class TrafficStation:
         self._search.on_heard(robot, hearer, now)
         if self.ownership:
             self.ownership.on_report(report, now)
+        self._fleet_calls.on_report(report)
         if self._plan_call:
             self._plan_call.on_report(report)
-        if report.which_plan is not None and robot in self._terms.robots and self._ports.has_confirmed_plan():
+        if report.which_plan is not None and robot in self._terms.robots and self._may_confirm_plans():
             self._search.tell(robot, ThisPlan(report.which_plan, self._terms.plan))
+
+    def _may_confirm_plans(self) -> bool:
+        """No crawl waits for a retired station to get its plan."""
+        return self._ports.has_confirmed_plan() and self._me not in self._ports.retired
 
     def _tidy(self, now: float) -> None:
         self._tidy_at = now + _TIDY_S
@@ -208,8 +228,9 @@ class TrafficStation:
         self._complaints = {owner: said for owner, said in self._complaints.items() if now < said[1]}
         self._relay.tidy(now)
         questions = self.ownership.tidy(now) if self.ownership else {}
+        questions.update(self._fleet_calls.tidy(self._terms, now).items())
         if self._plan_call and self._plan_call.missing:
             questions[self._plan_call.call] = self._plan_call.missing
         self._search.repeat(questions, now)
-        if self._terms.crawls and kind_of(self._me) is Kind.INDUCT:
-            self._send(self._terms.keepers[0], wired.HoldsPlan(self._terms.plan))
+        if self._terms.crawls and self._me in (in_service := self._in_service()):
+            self._send(min(in_service), wired.HoldsPlan(self._terms.plan))

@@ -50,10 +50,11 @@ class ReadRoll(_Message, frozen=True, tag=4):
     pass
 
 
-class RollRead(_Message, frozen=True, tag=5):
+class RollRead(_Message, frozen=True, omit_defaults=True, tag=5):
     life: int
     robots: tuple[NodeId, ...]
     is_current: bool  # the owner has written it since the keeper's start, so it rests on no disk
+    is_intact: bool = False  # since level 2: the owner wrote it to this very disk, which is no copy
 
 
 class KeepRoll(_Message, frozen=True, tag=6):
@@ -74,12 +75,29 @@ class WaitsFor(_Message, frozen=True, tag=8):
 
 
 class HoldsPlan(_Message, frozen=True, tag=9):
-    """From each induct station to the first keeper, while the plan crawls."""
+    """From each induct station to the first one that is not retired, while the plan crawls."""
 
     plan: bytes
 
 
-Message = Heard | Tell | Seek | ReadRoll | RollRead | KeepRoll | RollKept | WaitsFor | HoldsPlan
+class CallFleet(_Message, frozen=True, tag=10):
+    """Since level 2, from an owner that can't read its roll to a keeper. It is repeated until it is done."""
+
+
+class FleetCalled(_Message, frozen=True, tag=11):
+    """A call that began after this life of the owner had asked for it is complete."""
+
+    life: int
+
+
+class FleetLacks(_Message, frozen=True, tag=12):
+    """For display only: the call has long waited for these robots."""
+
+    robots: tuple[NodeId, ...]
+
+
+_OfRolls = ReadRoll | RollRead | KeepRoll | RollKept | CallFleet | FleetCalled | FleetLacks
+Message = Heard | Tell | Seek | WaitsFor | HoldsPlan | _OfRolls
 _DECODER: Decoder[Message] = Decoder(Message)
 
 

@@ -25,6 +25,7 @@ from skerry.eject import EjectConfig, EjectNode
 from skerry.fleet_orders.relay import OrderRelay
 from skerry.floors.floor import Floor
 from skerry.grants.beacons import Beacons
+from skerry.grants.roll import take_rolls_from
 from skerry.grants.station import StationPorts, TrafficStation
 from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
@@ -246,9 +247,10 @@ class Assembly:
         if self._unpacked.terms is None:
             node = InductNode(context, auctioneer, belt, *links, disk, self.induct_config)
         else:
+            rolls = take_rolls_from(disk)
             node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
             own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
-            ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
+            ports = StationPorts(own_radio, dock, wire, disk, rolls, disk.then, lambda: plan.confirmed, plan.retired)
             node.traffic = self._traffic_station(ports)
             self.exchange.uncalled = node.traffic.plan_waits_for
         if not is_mirror(context.me):
@@ -269,7 +271,8 @@ class Assembly:
         if self._unpacked.terms is None:
             return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
         node = EjectInTraffic(context, chute, dock, wire, computer.disk, self.eject_config)
-        node.traffic = self._traffic_station(StationPorts(radio, dock, wire, computer.disk, call))
+        rolls = take_rolls_from(computer.disk)
+        node.traffic = self._traffic_station(StationPorts(radio, dock, wire, computer.disk, rolls, call))
         return node
 
     def _traffic_station(self, ports: StationPorts) -> TrafficStation:

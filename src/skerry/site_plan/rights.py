@@ -62,7 +62,7 @@ def changes_rights(old: SitePlan, new: SitePlan) -> bool:
     """Whether a robot on the new plan could have a right that is a rival of one on the old plan. It
     compares what the rights follow from, and so errs on the safe side."""
     if not (old.settings.has_scanners and new.settings.has_scanners):
-        return False  # one of them gives no rights, and promises nothing about contacts
+        return new.settings.has_scanners  # with no traffic control, a vehicle takes any way as its right
 
     def sources(plan: SitePlan) -> tuple[object, ...]:
         members = plan.existing(Kind.INDUCT, Kind.EJECT).items()

@@ -29,7 +29,6 @@ from skerry.model.formats import PROTOCOL_LEVEL, ReleaseTooOld
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
-from skerry.site_plan.rights import keepers_of
 from skerry.site_plan.seal import PLAN_MARK
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, level_of, read_body
 from skerry.site_plan.succession import are_in_line, are_rivals, descends_from
@@ -161,10 +160,15 @@ class Rollout:
 
     def uncalled(self, signed: SignedPlan) -> Sequence[NodeId]:
         """Some of the nodes that the roll call of this plan waits for. It is empty only on proof."""
-        stamp = self.stamps.get(caller := keepers_of(signed.plan)[0])
-        if isinstance(stamp, VoterStamp) and stamp.digest == signed.digest and stamp.uncalled is not None:
-            return stamp.uncalled
-        return [caller]
+        said = {
+            node: stamp.uncalled
+            for node, stamp in self.stamps.items()
+            if isinstance(stamp, VoterStamp) and stamp.digest == signed.digest and stamp.uncalled is not None
+        }
+        if said:  # if several call, the earlier ones have yet to learn that they are retired
+            return said[max(said)]
+        inducts = list(signed.plan.existing(Kind.INDUCT))
+        return [node for node in inducts if not self.runs(node, signed)] or inducts[:1]
 
     def promised_versions(self) -> dict[NodeId, int]:
         """A voter takes no ballot of a lower version than this."""

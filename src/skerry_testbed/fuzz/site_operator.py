@@ -17,7 +17,6 @@ from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of, prefix_of
 from skerry.runtime.traffic_nodes import InductInTraffic
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
-from skerry.site_plan.rights import keepers_of
 from skerry.site_plan.signed_plan import Layout
 from skerry.site_plan.succession import draft_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
@@ -345,11 +344,12 @@ class SiteOperator:
 
     def _end_the_crawl(self, signed: SignedPlan) -> None:
         """As `skerry plan apply` does, on proof. It states that a removed robot is off, once that is true."""
-        caller = self._simulation.hosts[keeper := keepers_of(signed.plan)[0]].node
-        if self._deployment.plan_of(keeper) != signed or not isinstance(caller, InductInTraffic):
+        holders = [one for one in signed.plan.existing(Kind.INDUCT) if self._deployment.plan_of(one) == signed]
+        nodes = (self._simulation.hosts[one].node for one in reversed(holders))
+        said = (node.traffic.plan_waits_for() for node in nodes if isinstance(node, InductInTraffic))
+        if (awaited := next((one for one in said if one is not None), None)) is None:
             return
-        uncalled = sorted(caller.traffic.plan_waits_for() or ())
-        if not uncalled:
+        if not (uncalled := sorted(awaited)):
             ended = replace(site_plan.successor(draft_of(signed.plan), [signed.plan]), crawls=False)
             self._simulation.writer.write(note_of_signing(ended))
             self.plans.append(self._site.sign(ended))

@@ -39,7 +39,7 @@ class PlanConfirmation:
         self._is_greeting = is_greeting
         self._context = context
         self._wire = wire
-        self._retired = retired
+        self.retired = retired
         self._heard = {context.me}
         self._roll_calls = [RollCall(context.me, _PINGS_AT_ONCE) for _ in (Kind.INDUCT, Kind.EJECT)]
         self._ask_at = -inf
@@ -97,7 +97,7 @@ class PlanConfirmation:
 
     def _other_inducts(self) -> list[NodeId]:
         inducts = self._context.ledger_stations
-        return [node for node in inducts if node != self._context.me and node not in self._retired]
+        return [node for node in inducts if node != self._context.me and node not in self.retired]
 
     def _unheard(self) -> list[NodeId]:
         stations = (*self._other_inducts(), *self._context.floor.eject_ids)
