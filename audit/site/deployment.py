@@ -196,9 +196,13 @@ class Site:
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
         self.mirror_urls: dict[str, str] = {}
-        if self.apply(
-            "--accept=site-stopped", "--accept=never-started", "--accept=plain-http", change="setup"
-        )[0]:
+        risks = [
+            "site-stopped",
+            "never-started",
+            "plain-http",
+            *["blind-stand"] * (self.has_parcels and not release),
+        ]
+        if self.apply(*(f"--accept={risk}" for risk in risks), change="setup")[0]:
             raise SetupFailed("the first plan was refused")
         record.add(
             "site",
@@ -548,6 +552,8 @@ class Site:
     def _roll_back(self, node: str, backup: Backup) -> None:
         for mark in self._marks(node):
             mark.unlink()
+        if not self.restores_are_copies:  # a snapshot of the whole computer takes its start note back too
+            (self.home(node) / f"{node}.started").unlink(missing_ok=True)
         for path, contents in backup.items():
             is_kept = MARK in path.name and not self.restores_are_copies
             path.hardlink_to(self.work / path.name) if is_kept else path.write_bytes(contents)

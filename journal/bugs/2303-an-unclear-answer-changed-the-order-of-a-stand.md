@@ -1,19 +1,22 @@
-# 2303. After an unclear answer, the manual let a stand be filled out of order
+# 2303. A stand that was filled out of order gave false deliveries
+
+## Who found it
+A tester, on real processes.
 
 ## How it showed
-On real processes, a station's mirrors paused for 4 s, and A's submission got 503. B then got 201, and was put on the stand. A was repeated, got 200, and was put behind B. Both read `delivered`, each in the other's chute.
+A station's mirrors paused for 4 s, and A's submission got 503. B then got 201, and was put on the stand. A was repeated, got 200, and was put behind B. Both read `delivered`, each in the other's chute. In bug 2140, a late pick or a parcel that was taken off shifted the line in the same way.
 
 ## Cause
-A had been saved first, in spite of the 503. The manual said only to put a parcel on once its task is saved, which is not the same as once that is known.
+Nothing at a blind stand shows which parcel a pick gets, and any belt without a driver was such a stand.
 
 ## Fix
-The manual now has the filler repeat an unclear submission before making any other at that stand. The code is unchanged, so a filler who does otherwise still gets wrong outcomes, unless the vehicles report barcodes.
+A blind stand loads only vehicles that check the barcode, and `skerry status` says what to do about any other (`Pairing.lacks_a_reader`). The operator can accept the risk `blind-stand`, under which both bugs remain. [The design](../4320-what-a-stand-needs.md) has an entry of its own.
 
 ## Test
-None, since only the procedure has changed.
+`tests/induct/test_readers_at_a_stand.py`, and the fuzzer's `SLIP_SEEDS`, in which the person swaps parcels and puts on strays.
 
 ## Cost
-A stand is filled by one client at a time.
+A site with stands needs one setting or one accepted risk.
 
-## What was tried and failed
-A station could hold back a task that it has answered with 503. That was not built: it would have to end the tasks of clients that are only slow, and it still can't know of a 201 that was lost on its way.
+## What else was weighed
+0.5.0 changed only the manual, which left the default wrong. A station could hold back a task that it has answered with 503, but it can't know of a 201 that was lost on its way.

@@ -23,8 +23,10 @@ from tests.world.floors import fleet_setup_of
 
 def confirm_in_the_keepers_place(simulation):
     def confirm(station, now):
-        if "from its keepers" in station.requests.health(now).detail:
-            station.requests.confirm_plan(simulation.fleet.site.plan.version, now, bool)
+        if "from its keepers" in (health := station.requests.health(now)).detail:
+            station.requests.confirm_plan(
+                simulation.fleet.site.plan.version, now, bool, len(health.written_off)
+            )
 
     for induct in filter(simulation.physics.active_faults.running, simulation.fleet_setup.inducts):
         simulation.hosts[induct].call(confirm)
@@ -282,6 +284,8 @@ def test_a_loading_that_was_put_off_ends_no_robot_only_after_no_robot_s():
     config = replace(HASTY, induct={**HASTY.induct, "standstill_max_s": 60.0, "no_robot_s": 300.0})
     setup = fleet_setup_of(["E.E" + "." * 200 + "S"], toml, [(0, 0)])
     simulation = Simulation(setup, STRATEGY, MemoryWriter, config, OrderLostForAWhile())
+    behind = simulation.load.arrivals[-1]  # the robot may not have it, and would wait two minutes for it
+    simulation.timeline.after(1500, lambda: simulation.client.cancel(behind, 1.5))
     simulation.run()
     history = simulation.writer.history()
     put_off = history.of(events.Agreed)[0].task

@@ -21,6 +21,8 @@ from skerry.induct.loading.parcel import Parcel
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Sight
 
+_STUCK_S = 10.0
+
 
 class Stage(Enum):
     HELD = auto()  # until its carrier is committed and its vehicle confirms
@@ -86,6 +88,7 @@ class Loading:
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it
     was_put_off: bool = False  # at any time
+    has_failed: bool = False  # its vehicle has tried the pick in vain, and tries no more
     was_seen_waiting: bool = False  # by the belt, while its vehicle had not spoken of a lift
     has_waited_anew: bool = False
     unread_s: float = 0.0  # for the belt's sensor, since its carrier has got to a chute
@@ -112,6 +115,10 @@ class Loading:
     @property
     def waits_for_ledger(self) -> bool:
         return self.stage in (Stage.HELD, Stage.BOUND)
+
+    def is_stuck(self, handling_s: float) -> bool:
+        """Whether its vehicle should long have told of the lift."""
+        return self.waited_s >= handling_s + _STUCK_S
 
     def on(self, event: Event) -> None:
         moves = TRANSITIONS.get(self.stage, {})

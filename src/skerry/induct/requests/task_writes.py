@@ -43,6 +43,12 @@ _UNDATED = TaskResponse(
     detail="scanned_at: required, since this station has forgotten old tasks and this may repeat one. "
     "Nothing changed. Send the time at which the parcel was scanned, and the same time in every repeat",
 )
+_NOT_PLACED = "{}\nnot placed"  # as the subject of a refusal that `placed` overcomes
+_UNPLACED = TaskResponse(
+    StatusCode.INVALID,
+    detail="placed: required at a stand, since a robot may pick as soon as the task is saved. "
+    "Nothing changed. Put the parcel at the back of the stand, and then submit it by itself, with placed",
+)
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
@@ -60,6 +66,7 @@ class TaskWrites(InheritedWrites):
         position: int | None = None,
         scanned_at: float | None = None,
         batch: SavingOrder | None = None,
+        placed: bool = False,
     ) -> None:
         """201 saved, 200 a repeat, 409 other contents, 410 a late repeat, 422, 429 full, 503 unknown.
 
@@ -85,17 +92,21 @@ class TaskWrites(InheritedWrites):
             was_refused = any(map(self.denials.may_include, subjects)) or (
                 is_undated and self.denials.may_include(_NO_DATE.format(barcode))
             )
+            was_refused |= not placed and self.denials.may_include(_NOT_PLACED.format(barcode))
             return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
             evidence.saved = (
                 order.is_next(barcode) and not needs_stamp() and self.stamps.admit(barcode, since)
             )
-            if evidence.saved and scanned_at is not None:
+            if not evidence.saved:
+                return False
+            self.stamps.mark_saved(barcode, task.attempt)
+            if scanned_at is not None:
                 note_lead(ledger, scanned_at - self._context.wall())
-            elif evidence.saved and is_undated:
+            elif is_undated:
                 note_undated(ledger, self._context.wall())
-            return evidence.saved
+            return True
 
         def decide(now: float) -> TaskResponse | None:
             if not ledger.index.find(barcode, task_request.attempt):
@@ -108,7 +119,9 @@ class TaskWrites(InheritedWrites):
                 if may_repeat and not self._intake.sees_without_a_task(barcode):
                     note_undated(ledger, wall)
                     return _UNDATED
-            return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
+                if not placed and self._intake.takes_only_placed_parcels:
+                    return _UNPLACED
+            return self._intake.submit(task_request, scanned_at, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:
             nonlocal refusal
@@ -126,6 +139,7 @@ class TaskWrites(InheritedWrites):
             if refusal:
                 subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
                 subject = _NO_DATE.format(barcode) if refusal is _UNDATED else subject
+                subject = _NOT_PLACED.format(barcode) if refusal is _UNPLACED else subject
                 return once_committed(refusal, barcode, subject)
             if answer is STALE and since != stamp and not needs_stamp() and order.is_next(barcode):
                 detail = "another request for this id has overtaken it"
@@ -133,6 +147,8 @@ class TaskWrites(InheritedWrites):
             return answer
 
         def tell(answer: TaskResponse) -> None:
+            if evidence.saved and answer.code is StatusCode.SAVED:
+                self.stamps.mark_saved(barcode, task.attempt)
             if self._own.intake:
                 self._own.intake.on_answered(task_request, answer, self._wire.now)
             reply(answer)
@@ -161,11 +177,11 @@ class TaskWrites(InheritedWrites):
 
         def admit(task: str) -> bool:
             """A bare cancel acts if it can only be meant for this task, and nothing has overtaken it."""
-            row = self._own.ledger.rows[task]
+            meant_attempt = 1 if attempt == NEWEST else attempt
             is_harmless = (
                 stamp == BARE
-                and (attempt != NEWEST or task == self._own.ledger.index.find(barcode, 1))
-                and not (row.route.version or row.priority.version)
+                and task == self._own.ledger.index.find(barcode, meant_attempt)
+                and self.stamps.was_saved_last(barcode, meant_attempt)
                 and not self.denials.may_include(barcode)
             )
             return self.stamps.admit(barcode, None if is_harmless else stamp)
