@@ -318,6 +318,7 @@ class RobotList(_Record):
         _doc("By robot and chute. A station with a lower one has missed a drain or an undoing."),
     ] = field(default_factory=dict)
     orders: FleetOrders = field(default_factory=FleetOrders)
+    switched_off: Annotated[tuple[str, ...], _doc("The robots that the plan marks so.")] = ()
 
 
 class EjectSighting(_Record):

@@ -4,7 +4,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
-from skerry.admin.plan_review import NEVER_STARTED, review
+from skerry.admin.plan_review import NEVER_STARTED, objections_to_a_lasting_crawl, review
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.api_schema import AwaitedRobot, Station
@@ -66,6 +66,38 @@ def test_a_plan_crawls_if_it_changes_an_owner_the_floor_or_the_vehicles_and_only
         with_new_radio_key(FIRST.plan, [1]),
     )
     assert not any(successor(draft, [FIRST.plan]).crawls for draft in harmless) and not FIRST.plan.crawls
+
+
+def test_a_plan_that_turns_traffic_control_on_crawls_unless_no_vehicle_can_have_run():
+    def turned_on_after(**changes):
+        equipment = replace(
+            DRAFT.settings.equipment, traffic=UNSET, scanner=UNSET, real="vehicles", **changes
+        )
+        old = SITE.sign(successor(with_settings(equipment=equipment), [FIRST.plan]))
+        assert not old.plan.crawls
+        draft = with_settings(
+            draft_of(old.plan), equipment=replace(DRAFT.settings.equipment, real="vehicles")
+        )
+        assert reviewed(draft, None, old, old).proposed.crawls
+        return review(draft, Rollout(old), lambda *_: "", (), new_site=True)
+
+    assert turned_on_after(steers_round=True).objections
+    assert not (found := turned_on_after()).objections and not found.proposed.crawls
+
+
+def test_no_crawl_is_begun_that_would_wait_for_a_removed_robot_or_a_station_that_is_down():
+    stations = set(FIRST.plan.existing(Kind.INDUCT, Kind.EJECT))
+
+    def why(draft, running=stations, retired=()):
+        new = successor(draft, [FIRST.plan])
+        found = objections_to_a_lasting_crawl(FIRST.plan, new, running, lambda: retired, ())
+        return " ".join(one.why for one in found)
+
+    shelf, fewer = with_a_shelf(), {node: member for node, member in DRAFT.nodes.items() if node != 1}
+    assert "switched-off robot-1" in why(shelf._replace(nodes=fewer))
+    assert "induct-0 is down" in why(shelf, stations - {INDUCT})
+    assert not why(with_settings(shelf._replace(nodes=fewer), switched_off=("robot-1",)))
+    assert not (why(shelf) or why(shelf, stations - {INDUCT}, {INDUCT}) or why(DRAFT._replace(nodes=fewer)))
 
 
 def test_a_new_top_speed_is_refused_on_a_running_site():

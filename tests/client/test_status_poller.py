@@ -1,8 +1,10 @@
 """Who is flagged, and when, with scripted stations and a clock that the test moves."""
 
-from skerry.api_schema import Ledger, Station
+from msgspec.structs import replace
+
+from skerry.api_schema import Ledger, Place, Station
 from skerry.client.replies import Reply
-from skerry.client.site_problems import problems_of
+from skerry.client.site_problems import Robot, problems_of
 from skerry.client.status_poller import StatusPoller
 
 
@@ -129,6 +131,18 @@ def test_a_dead_robot_is_named_with_those_that_it_holds_up_even_if_it_is_drained
     assert hub.at(100, ["robot-0", *others]) == []
     assert hub.at(156, others) == [("robot_blocking", "robot-0")]
     assert hub.poller.status().problems[0].text == "seems to block robot-1, near x=1, y=0"
+
+
+def test_a_robot_that_is_marked_as_switched_off_is_blamed_only_by_one_that_waits_at_its_place():
+    off = Robot(name="robot-0", silent=True, drained=True, switched_off=True, age_s=99, place=Place(x=1, y=0))
+    near = Robot(name="robot-1", silent=False, drained=False, age_s=1, place=Place(x=9, y=0), held_up=True)
+
+    def blamed(*robots):
+        return [problem.node for problem in problems_of([], robots, [])]
+
+    assert blamed(off, near) == []
+    assert blamed(replace(off, switched_off=False), near) == ["robot-0"]
+    assert blamed(off, replace(near, waits_for="robot-0")) == ["robot-0"]
 
 
 def test_a_vehicles_fault_is_named_even_if_its_robot_has_never_known_its_place():

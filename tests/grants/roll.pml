@@ -19,9 +19,7 @@
 #define RESTARTS 2 /* of the owner */
 #endif
 #define KEEPER_RESTARTS (LOST_DISKS > 2 -> LOST_DISKS : 2)
-#ifndef SERIALS
 #define SERIALS 3
-#endif
 #define count(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1))
 
 bool may_hold;      /* the robot has a grant that is not over */
@@ -35,7 +33,12 @@ byte intact;                    /* those with an intact record */
 byte stored;                    /* the keepers that have stored the present listing */
 
 /* The keepers. A record is current if `written_by` is not 0. */
-bool record[3], is_intact[3];
+bool record[3];
+#ifdef NO_CALLS /* it makes a run smaller; the site then begins with intact records */
+bool is_intact[3] = true;
+#else
+bool is_intact[3];
+#endif
 byte heard[3], written_by[3], written[3];
 
 /* The write that is on the wire. Keepers are alike, so it is always for keeper 0. */

@@ -12,7 +12,7 @@ pytestmark = pytest.mark.full
 MODEL = Path(__file__).with_name("grants.pml")
 ROLL = MODEL.with_name("roll.pml")
 NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
-ONE_SNAPSHOT = "LOST_DISKS=1 SNAPSHOTS=1"
+ONE_SNAPSHOT = "LOST_DISKS=1 SNAPSHOTS=1 NO_CALLS"
 CONTACT = "pan:1: assertion violated (((base[me]+"
 
 
@@ -95,7 +95,7 @@ def test_each_good_ending_is_reached(ending, tmp_path):
     assert "pan:1: assertion violated" in report and CONTACT not in report
 
 
-@pytest.mark.parametrize("disks", ["LOST_DISKS=3", ONE_SNAPSHOT])
+@pytest.mark.parametrize("disks", ["LOST_DISKS=3 RESTARTS=1", ONE_SNAPSHOT])
 def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(disks, tmp_path):
     report = spin(tmp_path, *disks.split(), model_file=ROLL)
     assert "errors: 0" in report
@@ -105,14 +105,14 @@ def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(disks, tmp
 @pytest.mark.parametrize(
     "bug",
     [
-        "GRANT_ON_ONE_KEEPERS_WORD",
+        f"GRANT_ON_ONE_KEEPERS_WORD {ONE_SNAPSHOT}",
         f"TRUST_TWO_DISKS {ONE_SNAPSHOT}",
-        "TRUST_ANY_DISK",
-        "JOIN_AN_OPEN_CALL",
-        "TAKE_AN_EARLIER_LIFES_CALL",
-        "KEEP_A_ROLL_FOR_AN_EARLIER_LIFE",
-        "KEEP_AN_OLDER_SERIAL",
-        "LOST_DISKS=2 SNAPSHOTS=1",  # a limit, and no bug
+        "TRUST_ANY_DISK RESTARTS=1",
+        "JOIN_AN_OPEN_CALL RESTARTS=1",
+        "TAKE_AN_EARLIER_LIFES_CALL RESTARTS=1",
+        f"KEEP_A_ROLL_FOR_AN_EARLIER_LIFE {ONE_SNAPSHOT}",
+        f"KEEP_AN_OLDER_SERIAL {ONE_SNAPSHOT}",
+        "LOST_DISKS=2 SNAPSHOTS=1 NO_CALLS",  # a limit, and no bug
     ],
 )
 def test_each_rule_of_the_keepers_is_needed(bug, tmp_path):

@@ -2,10 +2,12 @@
 
 from operator import call
 
+import pytest
+
 from skerry.grants.messages import Ask, Report
 from skerry.grants.roll import LISTED_S, Keeper, Roll, take_rolls_from
-from skerry.grants.wire import KeepRoll, ReadRoll, RollRead
-from skerry.model.ports import DiskError
+from skerry.grants.wire import CallFleet, KeepRoll, ReadRoll, RollRead
+from skerry.model.ports import DISK_RESTORED, DiskError
 
 KEEPERS, OWNER = range(100, 105), 200
 
@@ -29,6 +31,8 @@ class Site:
         self.now, self.lives, self.holders, self.cut_off, self.sent = 0.0, {}, set(), set(), []
         self.disks, self.keepers = {keeper: Disk() for keeper in KEEPERS}, {}
         self.restart(*KEEPERS, OWNER)
+        self.roll.on_fleet_called(self.lives[OWNER])
+        self.run(1)
 
     def restart(self, *nodes):
         for node in nodes:
@@ -36,15 +40,17 @@ class Site:
             if node == OWNER:
                 self.roll = Roll(life, KEEPERS, self.to_keeper, lambda: self.holders)
             else:
-                self.keepers[node] = Keeper(life, self.disks[node], call, self.reply_of(node))
+                rolls = take_rolls_from(disk := self.disks[node])
+                disk.pop(DISK_RESTORED, None)  # as the station's ledgers do
+                self.keepers[node] = Keeper(life, disk, rolls, call, self.reply_of(node))
         self.run(3.5)
 
     def to_keeper(self, node, message):
         self.sent.append((node, message))
-        if node in self.cut_off:
+        if node in self.cut_off or isinstance(message, CallFleet):
             return
         if isinstance(message, ReadRoll):
-            self.keepers[node].on_read(OWNER, self.lives[OWNER])
+            self.keepers[node].on_read(OWNER, self.lives[OWNER], may_vouch=True)
         else:
             self.keepers[node].on_keep(OWNER, self.lives[OWNER], message)
 
@@ -97,6 +103,36 @@ def test_a_roll_outlives_a_power_cut_with_two_lost_disks_and_needs_all_keepers_t
     site.cut_off = set()
     site.run(1)
     assert site.roll.inherited == {7}
+
+
+@pytest.mark.parametrize("fate", ["empty", "restored", "restored, and restarted again"])
+def test_three_lost_disks_prove_nothing_so_the_owner_waits_for_a_call_of_the_fleet(fate):
+    site = Site()
+    backups = {keeper: Disk(site.disks[keeper] | {DISK_RESTORED: b""}) for keeper in (100, 101, 102)}
+    site.cut_off = {103, 104}
+    assert site.ask(7)
+    site.holders, site.cut_off, site.roll.step = {7}, set(), lambda _: None
+    site.disks |= {keeper: Disk() if fate == "empty" else backup for keeper, backup in backups.items()}
+    site.restart(*KEEPERS if "again" in fate else ())
+    site.sent.clear()
+    site.restart(*KEEPERS, OWNER)
+    assert site.roll.inherited is None and (100, CallFleet()) in site.sent
+    site.roll.on_fleet_called(site.lives[OWNER] - 1)
+    assert site.roll.inherited is None
+    site.roll.on_fleet_called(site.lives[OWNER])
+    assert site.roll.inherited == set()
+
+
+def test_snapshots_of_three_keepers_look_like_a_power_cut_before_which_nothing_was_granted():
+    """No owner can tell these histories apart, though only one of them has a holder."""
+    calm, granted = Site(), Site()
+    snapshots = {keeper: Disk(granted.disks[keeper]) for keeper in (100, 101, 102)}
+    granted.cut_off = {103, 104}
+    assert granted.ask(7)
+    granted.disks |= snapshots
+    assert granted.disks == calm.disks and granted.lives == calm.lives
+    calm.restart(*KEEPERS, OWNER)
+    assert calm.roll.inherited == set(), "a power cut with the disks kept waits for no idle robot"
 
 
 def test_an_idle_robot_is_struck_off_and_a_holder_never():

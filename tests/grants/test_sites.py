@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
@@ -66,11 +67,23 @@ def test_an_eject_stations_radio_joins_no_groups():
     assert nodes.tolist() == list(setup.grouped) and groups[0] == groups[1] != groups[2]
 
 
-def test_a_new_site_grants_although_robots_are_mute_or_off_from_the_start():
+def test_a_new_site_names_a_robot_that_is_off_from_the_start_and_grants_once_that_is_marked():
+    """Its stations can't tell it from one that holds a grant from before they all lost their disks."""
+    site = SiteOfCrossings()
+    site.suffer("crash", [2])
+    assert site.run(45, lambda: site.node(CALLER).traffic.awaited_robots()) and not site.ordered
+    site.run(2)
+    assert site.node(CALLER).traffic.awaited_robots() == {2: sorted(site.terms.cells_of)}
+    first = site.simulation.fleet.site.plan
+    publish(site, first, with_settings(first, switched_off=("robot-2",)))
+    assert site.grants_again(15)
+
+
+@full
+def test_robots_that_are_mute_from_the_start_answer_the_fleets_call_at_docks():
     site = SiteOfCrossings()
     site.suffer("mute", [0, 1])
-    site.suffer("crash", [2])
-    assert site.grants_again(15)
+    assert site.grants_again(240)
 
 
 @pytest.mark.parametrize("disk", ["empty", pytest.param("kept", marks=full), pytest.param("old", marks=full)])
@@ -99,10 +112,28 @@ def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
     assert site.grants_again() and site.contacts() == 0
 
 
-def test_an_owner_calls_the_holders_that_it_hears_if_every_station_has_lost_its_disk():
+@pytest.mark.parametrize("level", [2, pytest.param(1, marks=full)])
+def test_no_owner_grants_while_a_holder_is_silent_though_every_station_has_lost_its_disk(level, monkeypatch):
+    monkeypatch.setattr("skerry.site_plan.succession.PROTOCOL_LEVEL", level)
     site = SiteOfCrossings()
     robot, owner = site.await_a_holder()
+    assert site.simulation.fleet.site.plan.plan.protocol_level == level
+    site.suffer("pause", [robot], 20)
     site.suffer("crash", site.setup.stations, 0.2, disk="empty")
+    site.run(1)
+    assert not site.run(18, lambda: site.owner(owner))
+    assert site.grants_again() and site.contacts() == 0
+
+
+def test_an_owner_calls_the_holders_that_it_hears_if_every_station_comes_back_on_a_snapshot():
+    site = SiteOfCrossings()
+    assert site.run(20, site.all_grant)
+    robot, owner = site.await_a_holder()
+    site.suffer("crash", site.setup.stations, 0.2)
+    site.run(0.1)
+    for station in site.terms.keepers:  # as it was before the first grant
+        disk = site.simulation.fleet.deployment._processes[station].assembly.disk
+        disk.commit({key: msgpack.encode(()) for key in disk.load() if key.startswith("traffic/")})
     assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
     assert robot in site.owner(owner).roll_call.missing and site.run(30, site.all_grant)
 
@@ -195,6 +226,19 @@ def test_a_plans_roll_call_begins_only_once_every_induct_station_has_the_plan():
     site.run(14)
     assert site.node(CALLER).traffic.plan_waits_for() == {last}
     assert site.run(60, lambda: not site.node(CALLER).traffic.plan_waits_for())
+
+
+def test_a_crawl_waits_for_no_retired_station_even_if_that_is_the_first():
+    site = SiteOfCrossings()
+    first, (retired, caller, *others) = site.simulation.fleet.site.plan, site.setup.inducts
+    site.run(3)
+    site.suffer("crash", [retired])
+    publish(site, first, crawls=True)
+    site.run(5)
+    assert site.node(caller).traffic.plan_waits_for() is None
+    for station in caller, *others:
+        site.node(station)._registry.retired.add(retired)
+    assert site.run(30, lambda: site.node(caller).traffic.plan_waits_for() == set())
 
 
 @full

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 import httpx
 import tomlkit
+from msgspec.structs import replace
 
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.node_labels import looks_like_a_name
@@ -115,7 +116,9 @@ class Bench:
             name == "site" and not self._runs_a_node
         ):  # what `skerry plan apply` does for a site that is stopped
             folder = SiteFolder(self.folder)
-            folder.save(folder.sign(folder.next_plan([folder.plan()]), None))
+            plan = folder.next_plan([last := folder.plan()])
+            crawls = plan.crawls and last.plan.settings.has_scanners  # no vehicle has run on a new site
+            folder.save(folder.sign(replace(plan, crawls=crawls), None))
 
     def declare_vehicles(self) -> None:
         """As `skerry plan apply` does for a stopped site whose robots' files name real vehicles, with

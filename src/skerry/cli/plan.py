@@ -27,7 +27,7 @@ from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option
 from skerry.model.errors import BadInput
-from skerry.model.node_names import IDS, Kind, name_of
+from skerry.model.node_names import IDS, Kind, id_of, name_of
 from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import blaming
 from skerry.runtime.drivers.declared import PORTS
@@ -137,8 +137,11 @@ def add(
 @site_option
 def remove(node: str, folder: SiteFolder) -> None:
     """Take a node out of site.toml and the map. Once that is applied, its name is never used again."""
-    remove_node(folder, folder.name_of(node))
+    remove_node(folder, name := folder.name_of(node))
     click.echo(f"Removed {node}. Next: `skerry plan apply`")
+    settings = folder.plan().plan.settings
+    if settings.has_scanners and id_of(name) in IDS["robot"] and name not in (settings.switched_off or ()):
+        click.echo(f"Once its vehicle can't move, also apply `skerry plan switched-off {name}`.")
 
 
 @plan.command()

@@ -35,6 +35,7 @@ from skerry.admin.plan_review import (
     RIVAL_PLANS,
     Objection,
     Review,
+    objections_to_a_lasting_crawl,
     objections_to_completing,
     objections_to_losing_places,
     objections_to_plain_http,
@@ -361,6 +362,8 @@ class SiteChange:
             old, new = self.running.plan, found.proposed
             more = objections_to_plain_http(self.folder.urls_for(old), self.folder.urls_for(new), accepted)
             more += [] if new_site else objections_to_losing_places(old, new, self._paused, accepted)
+            if not draft.new_radio_key:  # nothing may hold a revocation up
+                more += objections_to_a_lasting_crawl(old, new, self.stamps, self._retired, accepted)
             return found._replace(objections=[*found.objections, *more])
 
         if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
@@ -383,6 +386,9 @@ class SiteChange:
 
         self._why_unread.clear()
         return list(filter(None, self._transport.each(ask, self._answering()).values()))
+
+    def _retired(self) -> set[NodeId]:
+        return {id_of(name) for station in self._stations() for name in station.retired}
 
     def _paused(self) -> set[str] | None:
         """The places that any station takes to be paused. None if no station says."""

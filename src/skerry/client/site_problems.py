@@ -45,6 +45,7 @@ class Robot(Struct, frozen=True, kw_only=True):
     )
     waits_at: Place | None = None  # the cell that it has long found taken, on its way
     waits_for: str | None = None  # the robot that was last seen there
+    switched_off: bool = False  # by the plan, so a person has been to it
 
     @property
     def low(self) -> bool:
@@ -319,6 +320,7 @@ def _in_words(place: Place) -> str:
 def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
     """Each robot that is held up counts against the one at the head of its line, if that can't move, and
     otherwise against the nearest that can't. A drained robot is no exception, since it still takes room.
+    One that is marked as switched off may have been carried away, so it counts only at the head of a line.
     """
     stopped = {
         robot: robot.place
@@ -328,7 +330,9 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
     }
     candidates = list(stopped)
     squares: dict[tuple[float, float], list[tuple[int, Place]]] = {}  # so that only those nearby are measured
-    for number, place in enumerate(stopped.values()):
+    for number, (robot, place) in enumerate(stopped.items()):
+        if robot.switched_off and robot.silent:
+            continue
         x, y = place.x // _BLOCKING_CELLS, place.y // _BLOCKING_CELLS
         for square in product((x - 1, x, x + 1), (y - 1, y, y + 1)):
             squares.setdefault(square, []).append((number, place))
@@ -363,7 +367,7 @@ def _of_awaited_robots(stations: Sequence[Station]) -> Iterator[Problem]:
     owners = {awaited.robot: awaited.owners for station in stations for awaited in station.awaited}
     for robot, names in owners.items():
         text = (
-            f"is silent and may hold a grant, so vehicles creep at crossings of {_some_of(names)}. "
+            f"may hold a grant and does not answer, so vehicles creep at crossings of {_some_of(names)}. "
             f"Start it, or use {_SWITCHED_OFF}"
         )
         yield Problem(Trouble.ROBOT_AWAITED, robot, text)

@@ -92,6 +92,7 @@ class StatusPoller:
         self._retired: set[str] = set()
         self._drained: set[str] = set()  # robots and chutes
         self._pending: set[str] = set()
+        self._switched_off: set[str] = set()
         self._orders = FleetOrders()
         self._ejects: dict[str, _EjectWatch] = {}
         self._chutes: dict[str, list[tuple[float, Chute]]] = {}  # when each told a station, and what
@@ -127,6 +128,7 @@ class StatusPoller:
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
             self._learn_drains(in_service)
             self._learn_chutes(in_service)
+            self._switched_off = {name for one in in_service for name in one.robots.switched_off}
             self._orders = max((one.robots for one in in_service), key=_newness).orders
         lately = self._round_began - _RECENT_S / 4
         new = {name: one for name, one in heard.items() if self.answered_at.get(name, -inf) <= lately}
@@ -310,6 +312,7 @@ class StatusPoller:
             held_up=report.held_up,
             fault=report.fault,
             highest_level=report.highest_level,
+            switched_off=name in self._switched_off,
             sent_to=sent_to,
             lacks_orders=report.orders != digest,
             waits_at=None if silent or report.waits_at is None else self._places[report.waits_at],

@@ -41,7 +41,9 @@ class Ownership:
         for robot, answer in self.owner.on_report(report, now):
             self._tell(robot, answer)
 
-    def on_keeper(self, keeper: NodeId, life: int, reply: RollRead | RollKept | FleetCalled, now: float) -> None:
+    def on_keeper(
+        self, keeper: NodeId, life: int, reply: RollRead | RollKept | FleetCalled, now: float
+    ) -> None:
         roll, context = self._roll, self._context
         if isinstance(reply, RollRead):
             roll.on_read(keeper, life, reply)

@@ -84,6 +84,10 @@ class TrafficStation:
         if self._keeper is None and self._me in terms.keepers:
             self._keeper = Keeper(life, ports.disk, ports.rolls, ports.when_synced, self._send)
 
+    @property
+    def switched_off(self) -> Set[NodeId]:
+        return self._terms.switched_off
+
     def plan_waits_for(self) -> set[NodeId] | None:
         """The stations or robots that have yet to answer the plan's roll call. None at other stations."""
         if not self._terms.crawls or self._me != min(in_service := self._in_service(), default=None):

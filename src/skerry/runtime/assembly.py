@@ -250,7 +250,9 @@ class Assembly:
             rolls = take_rolls_from(disk)
             node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
             own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
-            ports = StationPorts(own_radio, dock, wire, disk, rolls, disk.then, lambda: plan.confirmed, plan.retired)
+            ports = StationPorts(
+                own_radio, dock, wire, disk, rolls, disk.then, lambda: plan.confirmed, plan.retired
+            )
             node.traffic = self._traffic_station(ports)
             self.exchange.uncalled = node.traffic.plan_waits_for
         if not is_mirror(context.me):

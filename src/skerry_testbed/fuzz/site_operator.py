@@ -344,7 +344,9 @@ class SiteOperator:
 
     def _end_the_crawl(self, signed: SignedPlan) -> None:
         """As `skerry plan apply` does, on proof. It states that a removed robot is off, once that is true."""
-        holders = [one for one in signed.plan.existing(Kind.INDUCT) if self._deployment.plan_of(one) == signed]
+        holders = [
+            one for one in signed.plan.existing(Kind.INDUCT) if self._deployment.plan_of(one) == signed
+        ]
         nodes = (self._simulation.hosts[one].node for one in reversed(holders))
         said = (node.traffic.plan_waits_for() for node in nodes if isinstance(node, InductInTraffic))
         if (awaited := next((one for one in said if one is not None), None)) is None:

@@ -21,6 +21,7 @@ from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.order_routes import orders_of
+from skerry.runtime.traffic_nodes import InductInTraffic
 
 router = APIRouter()
 
@@ -101,6 +102,7 @@ async def list_robots(
         if wanted >> report.robot & 1
     ]
     is_retired = backend.health().phase == "retired"  # it is then told of no drain or undoing
+    off = backend.station.traffic.switched_off if isinstance(backend.station, InductInTraffic) else ()
     return RobotList(
         listening_s=round(backend.station.telemetry.listening_s(now), 2),
         silent_after_s=backend.robots_silent_after_s,
@@ -110,6 +112,7 @@ async def list_robots(
         added_s={name_of(node): round(s, 2) for node, s in backend.station.telemetry.added_s(now).items()},
         drain_versions={name_of(node): one for node, one in backend.station.drain_versions().items()},
         orders=orders_of(backend),
+        switched_off=tuple(map(name_of, sorted(off))),
     )
 
 
