@@ -6,7 +6,8 @@ from tests.grants.site_of_crossings import SiteOfCrossings
 
 def test_an_eject_station_keeps_its_rolls_on_its_disk_after_a_restart():
     site = SiteOfCrossings()
-    assert site.run(20, site.all_grant) and (keeper := site.terms.keepers[-1]) >= Kind.EJECT
+    keeper = site.terms.keepers[-1]
+    assert keeper >= Kind.EJECT and site.run(20, site.all_grant)
     site.run(2)
 
     def rolls():

@@ -24,18 +24,18 @@ pytestmark = pytest.mark.full
 
 
 class Robot:
-    def __init__(self, site):
-        self.folder = SiteFolder(site.folder)
+    def __init__(self, site, me=0):
+        self.folder, self.me = SiteFolder(site.folder), me
         settings = self.folder.plan().plan.settings.radio
         self.radio = UdpRadio(address_of(settings.channel), site.host, settings.mtu, settings.kbit_s)
-        context = SimpleNamespace(me=0, recorder=SimpleNamespace(count=print))
+        context = SimpleNamespace(me=me, recorder=SimpleNamespace(count=print))
         self.port = Beacons(context, *self.terms_and_key(), self.radio)
-        self.holder = Holder(0, self.port.terms.plan, Random(0))
+        self.holder = Holder(me, self.port.terms.plan, Random(me))
         self.holder.on_progress(self.holder.order_id, 0)
 
     def terms_and_key(self):
         signed = self.folder.plan()
-        keyring = NodeKeyring(0, read_keys(self.folder.path / "robot-0.key"), signed.plan)
+        keyring = NodeKeyring(self.me, read_keys(self.folder.path / f"robot-{self.me}.key"), signed.plan)
         return Terms.of(signed, signed.plan.floor()), keyring.traffic_key()
 
     def adopt(self):
@@ -54,11 +54,11 @@ class Robot:
     def until(self, look):
         return eventually(lambda: self.step() or look())
 
-    def pass_a_crossing_of(self, kind):
+    def pass_a_crossing_of(self, kind, meanwhile=bool):
         cell = next(cell for cell, owner in self.port.terms.crossings.owners.items() if owner >= kind)
         self.until(lambda: self.holder.is_ready)
         number = self.holder.ask(cell, 0)
-        self.until(lambda: self.holder.is_granted(number))
+        self.until(lambda: meanwhile() or self.holder.is_granted(number))
         self.holder.withdraw(number)
 
     def close(self):
@@ -78,7 +78,8 @@ def test_an_eject_station_grants_and_a_change_of_owners_waits_for_every_robot(tm
             return skerry("plan", "apply", "--yes", "--site", site.folder, "--patience", patience_s)
 
         with closing(Robot(site)) as robot:
-            robot.pass_a_crossing_of(Kind.EJECT)
+            with closing(Robot(site, 1)) as other:  # a new site grants once all robots have answered
+                robot.pass_a_crossing_of(Kind.EJECT, meanwhile=other.step)
 
             with site.editing("site") as settings:
                 settings["radio"]["reach_m"] = 4.0
