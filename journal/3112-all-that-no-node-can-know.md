@@ -15,7 +15,7 @@ In each of these cases, two different histories look alike to the node that must
 | A task ends `unconfirmed` after a VDA 5050 vehicle forgot a lift that a restart, a cancel or a broken link had cut into, or after its pick failed. | With no load sensor, or one that is slow or has never shown a load, a lift that was made looks the same as one that wasn't. | If its sensor is prompt, set [`load_sensor`](../docs/vehicles.md#picks-and-drops). |
 | Parcels from a blind stand read `delivered` in each other's chutes, after a submission got no clear answer and the next parcel was submitted and put on first. | The first task was saved, and nothing shows the station that its parcel was held back. | [Repeat an unclear submission](../docs/chutes.md#blind-stands) before the next. Or use a head scanner, or vehicles that report barcodes. |
 | A stand-in vehicle reports a delivery on a real site. | The site's real hardware is named only in files on other machines, and none of those nodes has been heard yet, so it looks like a trial. | [Declare it in the plan](../docs/hardware.md#stand-ins-on-a-real-site). |
-| An owner grants a crossing while a paused or mute robot still has a rival grant, after it restarted and three of the five [keepers](../docs/scanners.md#limits) lost their disks together. | That looks like a first start with one robot switched off. | Before you start stations on new or restored disks, switch off every robot that doesn't answer. |
+| An owner grants a crossing while a paused or mute robot still has a rival grant, after it restarted and three of the five [keepers](../docs/scanners.md#limits) went back together, one of them to a snapshot. Or every station and every other robot went back to a plan that lacks the holder. | That looks like a power cut before which nothing was granted ([4430](4430-one-call-of-the-fleet.md)). | Before you start stations on snapshots, switch off every robot that doesn't answer. |
 | An emergency stop that no station hears of counts towards the hour after which a parcel ends `no_robot`. | Stopped robots out of range sound like none at all. | Submit the parcel again. |
 | A living robot is listed as not heard, on a poor radio. | Lost reports sound like a dead robot. | Look before you fetch it. |
 | A station that starts answers 503, and waits for its [keepers](../docs/ledger.md#keepers). | Its mirrors look like ones that it has written off and forgotten. | Start the keepers. If you confirm the plan in their place, or they have lost their disks too, a station that was written off but still runs can make a repeat be carried twice, or a saved task read 404. So switch such stations off. |
