@@ -34,6 +34,8 @@ A first start looks like the loss of all disks, so it needs a call. Until now ow
 A robot answers only within a station's range, or at a dock. So one that starts elsewhere, or is off, keeps a new site creeping, which [costs 17 to 30%](2240-grants-at-crossings.md) of the deliveries. `skerry status` names it after 30 s.
 On the large site all five keepers called at first, and not only one. That is the most that can call.
 
+The call changed which frames a simulated robot lost. One at the edge of a station's range then missed both confirmations of its plan, and crawled for three more minutes (bug 2501). A station now says that answer three times. The table is from before that change.
+
 ## What is left
 
 Beside the snapshot, the call goes by the caller's plan. If all stations and all other robots go back to a plan that lacks the holder, only an owner that overhears the holder waits for it.

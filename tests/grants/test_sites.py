@@ -1,6 +1,7 @@
 """Grants on whole simulated sites, while stations and robots fail."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.grants.frames import NO_DIGEST
-from skerry.grants.messages import Ask, Call, Done, Grant, Report
+from skerry.grants.messages import Ask, Call, Done, Grant, Report, ThisPlan
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
@@ -54,6 +55,16 @@ def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
     pilot.follow = lambda route: None  # its navigator knows no other way
     pilot._base.holder.on_call(Call(site.terms.plan, CALLER, 1))
     assert pilot._base.holder.delays_a_call and site.run(2.5, lambda: not pilot._base.holder.delays_a_call)
+
+
+def test_a_station_repeats_its_confirmation_of_a_robots_plan_and_no_other_answer(monkeypatch):
+    site, sent = SiteOfCrossings(), []
+    relay = site.node(CALLER).traffic._relay
+    monkeypatch.setattr(relay, "_radio", SimpleNamespace(mtu=1200, send=sent.append))
+    for answer, frames in (ThisPlan(1, b"plan"), 3), (Grant(0, 1, 2), 4):
+        relay.tell([(0, answer)], 0.0)
+        relay.speak(0.0)
+        assert len(sent) == frames
 
 
 def test_an_eject_stations_radio_joins_no_groups():

@@ -57,9 +57,13 @@ class Robot:
     def pass_a_crossing_of(self, kind, meanwhile=bool):
         cell = next(cell for cell, owner in self.port.terms.crossings.owners.items() if owner >= kind)
         self.until(lambda: self.holder.is_ready)
-        number = self.holder.ask(cell, 0)
-        self.until(lambda: meanwhile() or self.holder.is_granted(number))
-        self.holder.withdraw(number)
+        is_granted = False
+        while not is_granted:  # like a pilot, it gives up a request that holds up a roll call
+            number, holder = self.holder.ask(cell, 0), self.holder
+            self.until(lambda n=number, h=holder: meanwhile() or h.is_granted(n) or h.delays_a_call)
+            is_granted = holder.is_granted(number)
+            holder.withdraw(number)
+            self.step()
 
     def close(self):
         self.radio.close()

@@ -8,7 +8,7 @@ from math import inf
 
 from skerry.grants.beacons import packed_answer
 from skerry.grants.frames import NO_DIGEST, OVERHEAD_BYTES, TrafficFrames
-from skerry.grants.messages import Answer, Call, Done, Grant, Present, Report
+from skerry.grants.messages import Answer, Call, Done, Grant, Present, Report, ThisPlan
 from skerry.grants.roll import Send
 from skerry.grants.terms import Terms
 from skerry.grants.wire import REPORTS_A_MESSAGE, Heard, Seek, batched
@@ -19,6 +19,9 @@ SOUGHT_S = 70.0
 _ASK_AGAIN_S = 2.0
 _DOCKED_S = 2.0
 _BATCH_S = 0.3  # a report that is not about a crossing of this relay's may wait so long for others
+_SAYS_ITS_PLAN = (
+    3  # times, since a robot that misses this answer may crawl for minutes before it hears another
+)
 _MOST_SEARCHES = 2048
 _MOST_WAITING = 256  # reports for one station
 
@@ -51,6 +54,7 @@ class Relay:
         self._to_pass_on: dict[NodeId, list[Report]] = {}
         self._pass_on_at = inf
         self._to_say: list[bytes] = []
+        self._confirms_a_plan = False  # some answer among those
         self._turn = context.me
 
     def on_robot(self, robot: NodeId, report: Report | None, now: float, *, at_dock: bool) -> bool:
@@ -89,6 +93,7 @@ class Relay:
                 self._dock.send(robot, self._frames.close(packed, NO_DIGEST, now))
             if self._radio and packed not in self._to_say:
                 self._to_say.append(packed)
+                self._confirms_a_plan |= isinstance(answer, ThisPlan)
 
     def pass_on(self, now: float) -> float:
         """Says when to call it again."""
@@ -102,11 +107,13 @@ class Relay:
 
     def speak(self, now: float) -> None:
         """Sends the answers that have gathered, in as few frames as hold them."""
+        times, self._confirms_a_plan = _SAYS_ITS_PLAN if self._confirms_a_plan else 1, False
         while self._to_say and self._radio:
             body = b""
             while self._to_say and len(body) + len(self._to_say[0]) <= self._radio.mtu - OVERHEAD_BYTES:
                 body += self._to_say.pop(0)
-            self._radio.send(self._frames.close(body, self.digest, now))
+            for _ in range(times):
+                self._radio.send(self._frames.close(body, self.digest, now))
 
     def tidy(self, now: float) -> None:
         self._searches = {key: one for key, one in self._searches.items() if one.robots and now < one.until}
