@@ -16,6 +16,7 @@ from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
+from skerry_testbed.world.scenario_site import ScenarioSite
 from tests.grants.site_of_crossings import SiteOfCrossings
 from tests.world.floors import fleet_setup_of
 
@@ -126,7 +127,10 @@ def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
 
 @pytest.mark.parametrize("level", [2, pytest.param(1, marks=full)])
 def test_no_owner_grants_while_a_holder_is_silent_though_every_station_has_lost_its_disk(level, monkeypatch):
-    monkeypatch.setattr("skerry.site_plan.succession.PROTOCOL_LEVEL", level)
+    sign = ScenarioSite.sign
+    monkeypatch.setattr(
+        ScenarioSite, "sign", lambda site, plan: sign(site, replace(plan, protocol_level=level))
+    )
     site = SiteOfCrossings()
     robot, owner = site.await_a_holder()
     assert site.simulation.fleet.site.plan.plan.protocol_level == level

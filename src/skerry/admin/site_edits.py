@@ -24,6 +24,7 @@ from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
 from skerry.floors.floor import Floor, map_text, read_floor
 from skerry.floors.lif import is_lif
+from skerry.floors.scanner_tracks import objections_to
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
 from skerry.model.equipment import Equipment, TrafficSettings
@@ -122,6 +123,9 @@ def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
     if has_sheet or (any_takes_orders(named) and equipment.needs_scanners_for(robots)):
         check_data_sheet_is_stated(folder.draft_file)
         equipment = replace(equipment, traffic=equipment.traffic or TrafficSettings())
+    has_real_scanners = equipment.declared is Real.VEHICLES and equipment.scanner is not UNSET
+    if has_real_scanners and (objections := "; ".join(objections_to(draft.layout.tracks))):
+        raise BadInput(f"{folder.draft_file}: {objections}")
     return draft._replace(settings=replace(draft.settings, equipment=equipment))
 
 
