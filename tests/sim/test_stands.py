@@ -21,8 +21,8 @@ tend_s = [60, 60]
 """
 
 
-def run(keys="", cancelled=None, failpoints=None):
-    setup = fleet_setup_of(ROWS, FOUR_PARCELS + keys)
+def run(keys="", cancelled=None, failpoints=None, scenario=FOUR_PARCELS):
+    setup = fleet_setup_of(ROWS, scenario + keys)
     simulation = Simulation(setup, STRATEGY, MemoryWriter, failpoints=failpoints)
     if cancelled is not None:
         arrival = simulation.load.arrivals[cancelled]
@@ -61,19 +61,25 @@ def test_the_checker_sees_a_station_that_takes_its_stand_for_a_belt_that_present
     assert {"mistaken", "untrue"} <= {violation.clause for violation in judge(run(cancelled=1)).violations}
 
 
-SLOW_HANDS = "put_s = 20\nchute_sensors = false"
+SLOW_HANDS = """
+duration_s = 30
+drain_s = 3000
+fleet.robots = 1
+burst = [{at_s = 25, tasks = 4}]
+stand = {put_s = 20, chute_sensors = false}
+"""
 
 
 def test_no_robot_picks_before_the_person_has_put_the_parcel_down():
     """Bug 4004. The person tries to submit each parcel first, as the manual of 0.5.0 said."""
-    history = run(SLOW_HANDS)
+    history = run(scenario=SLOW_HANDS)
     assert outcomes(history) == ["delivered"] * 4 and judge(history).kept
     assert min(handover.began for handover in history.of(events.Handover)) >= 25
 
 
 def test_the_checker_sees_a_stand_that_saves_a_parcel_which_is_still_in_hand(monkeypatch):
     monkeypatch.setattr(BlindStand, "takes_only_placed_parcels", False)
-    assert "unconfirmed" in {violation.clause for violation in judge(run(SLOW_HANDS)).violations}
+    assert "unconfirmed" in {violation.clause for violation in judge(run(scenario=SLOW_HANDS)).violations}
 
 
 class CrashAtTheFirstOrder(Failpoints):

@@ -10,8 +10,8 @@ each *round* takes three kinds of request:
 If Skerry then expects a parcel that is not on the stand, the person cancels its task. A round that gets no
 answer is given up. The last request may also *slip*: it is forgotten, sent late, or sent again later.
 
-Where a stand has to refuse that, a person who needs time to put a parcel down first submits it while it is in
-their hands. After the refusal they put it down, and submit it as placed.
+A parcel lies on its stand at its time of arrival, and is then submitted as placed. A person who needs time
+to put it down also submits it as they pick it up, wherever the stand has to refuse that.
 """
 
 import re
@@ -26,6 +26,7 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskResponse
 from skerry_testbed.history import events
 from skerry_testbed.world.client_requests import Request, StandStatus
+from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import Scenario, StandSpec
 
 _TAKE_OFF_S = 1.0, 3.0
@@ -64,8 +65,15 @@ class Attendant:
         for induct in self._stands.inducts:
             self._come_back(induct, now)
 
+    def expect(self, arrivals: Sequence[Arrival]) -> None:
+        for arrival in arrivals if self._spec.put_s and not self._spec.has_only_readers else ():
+            early = Request("submit", arrival.induct, arrival.induct, arrival, is_in_hand=True)
+            self._plan(max(arrival.at_s - self._spec.put_s, 0.0), early)
+
     def on_answer(self, request: Request, answer: TaskResponse | None, now: float) -> None:
-        if request.verb == "name_head":
+        if request.arrival:
+            self._on_early_answer(request.arrival, answer)
+        elif request.verb == "name_head":
             self._on_word(request.induct, answer, now)
         elif isinstance(answer, StandStatus):
             self._write(events.StandSeen(request.induct, stopped=answer.stop is not None))
@@ -75,16 +83,9 @@ class Attendant:
         else:
             self._come_back(request.induct, now)
 
-    def submits_again(self, request: Request, answer: TaskResponse | None, now: float) -> bool:
-        """Takes the answer to a submission whose parcel is still in the person's hands."""
-        assert request.arrival
-        put_down_at = now + self._spec.put_s
+    def _on_early_answer(self, arrival: Arrival, answer: TaskResponse | None) -> None:
         if answer and answer.code in (StatusCode.SAVED, StatusCode.OK):
-            self._stands.keep_in_hand(request.induct, request.arrival.barcode, put_down_at)
-        elif answer and answer.code is StatusCode.INVALID and answer.detail.startswith("placed:"):
-            self._plan(put_down_at, replace(request, is_in_hand=False))
-            return True
-        return False
+            self._stands.keep_in_hand(arrival.induct, arrival.barcode, arrival.at_s)
 
     def _look_up_the_head(self, request: Request, now: float) -> None:
         if head := self._head(request.induct):

@@ -28,7 +28,7 @@ class Request(Struct, frozen=True):
 
     @property
     def is_an_attendants(self) -> bool:
-        return self.verb in ("look", "look_up", "name_head")
+        return self.is_in_hand or self.verb in ("look", "look_up", "name_head")
 
 
 class StandStatus(TaskResponse, frozen=True):

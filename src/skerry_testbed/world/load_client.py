@@ -106,7 +106,7 @@ class LoadClient:
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         self._attendant: Attendant | None = None
         for arrival in load.arrivals:
-            self._plan_submission(arrival)
+            self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
 
     @property
     def next_s(self) -> float:
@@ -136,7 +136,7 @@ class LoadClient:
             is_bare = self._config.bare and not request.stale_tries
             stamp = BARE if is_bare else self._stamps.get(request.to, NO_STAMP)
             requests.append(replace(request, stamp=stamp))
-            if (arrival := request.arrival) and arrival.task not in self._tasks:
+            if (arrival := request.arrival) and arrival.task not in self._tasks and not request.is_in_hand:
                 self._tasks[arrival.task] = _Task(now)
                 self._write(arrival.submission())
             elif request.verb == "retire" and (request.induct, request.accept_loss) not in self._retiring:
@@ -171,18 +171,13 @@ class LoadClient:
         """Gives these stands a person, from the start of the run."""
         self._attendant = Attendant(stands, self._scenario, self._plan, self._cancel_barcode, self._write)
         self._attendant.start(0.0)
+        self._attendant.expect(self._arrivals)
 
     def add(self, arrival: Arrival) -> None:
         """A task that is not in the load."""
         self._arrivals.append(arrival)
         self._unsettled.add(arrival.task)
-        self._plan_submission(arrival)
-
-    def _plan_submission(self, arrival: Arrival) -> None:
-        stand = self._scenario.stand
-        is_in_hand = bool(stand and stand.put_s and not stand.has_only_readers)
-        request = Request("submit", arrival.induct, arrival.induct, arrival, is_in_hand=is_in_hand)
-        self._plan(arrival.at_s, request)
+        self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
 
     def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
         """Follows a task that somebody else submitted."""
@@ -313,8 +308,6 @@ class LoadClient:
     def _submitted(
         self, request: Request, arrival: Arrival, answer: TaskResponse | None, now: float, retry_after: bool
     ) -> None:
-        if self._attendant and request.is_in_hand and self._attendant.submits_again(request, answer, now):
-            return
         task = self._tasks[arrival.task]
         code = answer.code if answer else 0
         unknown = code in (0, StatusCode.UNAVAILABLE)
