@@ -1,5 +1,7 @@
 """Pilots keep vehicles apart whatever their navigators ask for, and whatever the radio loses."""
 
+from random import Random
+
 import pytest
 
 from skerry.model.safe_speeds import SafeSpeeds
@@ -50,3 +52,9 @@ def test_no_data_sheet_and_no_floor_lets_vehicles_touch(on_tracks):
         seed: Wanderers(drawn(seed, on_tracks=on_tracks), has_people=seed % 2) for seed in range(1000, 1030)
     }
     assert [seed for seed, walk in walks.items() if walk.run(120)] == []
+
+
+def test_a_vehicle_that_is_put_down_askew_late_on_a_long_step_turns_as_on_its_nearest_cell():
+    wanderers = Wanderers(drawn(100613, on_tracks=True), has_people=True)
+    wanderers.rng, wanderers.people = Random(100613), Random(-100613)
+    assert wanderers.run(25) == []

@@ -124,7 +124,7 @@ class Base:
 
     def add_turn(self) -> None:
         """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe."""
-        self._add_turn_by(self._turn_rad(), self.end_cell)
+        self._add_turn_by(self._turn_rad(), self._nearest(*self.next_step))
 
     def _add_turn_by(self, turn_rad: float, cell: Cell) -> bool:
         """False if the vehicle has to pause before it makes the rest."""
@@ -287,7 +287,7 @@ class Base:
 
     @property
     def _passing_by(self) -> list[float]:
-        cell = self.end_cell
+        cell = self._nearest(*self.next_step)
         return self.limits.passing_by(cell, abs(self._end - self.limits.middle(cell)))
 
     def _nearest(self, *cells: Cell) -> Cell:
