@@ -143,11 +143,11 @@ def test_a_vehicle_that_ignores_a_turn_is_stopped_before_it_sets_off_and_has_a_f
     robot = fleet.robots[0]
     assert robot.wired.pilot.fault() is None
     robot.route = tuple(way[join - 1 : join + 2])
-    fleet.advance(60)
+    fleet.advance(150)  # by when it has made no headway for long
     assert (robot.pose.cell, robot.pose.halted, robot.pose.stalled) == (way[join], True, True)
     assert fleet.bodies.stands_on(0, fleet.now) == way[join] and not robot.agv.nodes
     assert any("theta" in getattr(record, "why", "") for record in caplog.records)
-    assert robot.wired.pilot.fault() is VehicleFault.IGNORES_TURNS
+    assert robot.chassis.fault() is VehicleFault.IGNORES_TURNS
 
 
 def test_a_vehicle_that_makes_its_turns_has_no_fault():

@@ -36,12 +36,15 @@ class PilotedChassis:
         self._context, self._chassis = context, chassis
         self._wanted: VehicleRoute | Cell | None = None
         self._progress: Progress | None = None
+        self._ignores_turns = False  # it then stands until its robot restarts, whatever other fault follows
 
     @property
     def speed_m_s(self) -> float:
         return min(self._chassis.speed_m_s, self.pilot.top_m_s)
 
     def fault(self) -> VehicleFault | None:
+        if self._ignores_turns:
+            return VehicleFault.IGNORES_TURNS
         fault = self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
         return VehicleFault.MARKED_OFF if self.pilot.is_marked_off else fault
 
@@ -67,6 +70,8 @@ class PilotedChassis:
         if pose is None or pose.progress is None:
             return None
         progress = pose.progress
+        if progress.is_held and isinstance(self._chassis, FaultFinder):
+            self._ignores_turns |= self._chassis.fault() is VehicleFault.IGNORES_TURNS
         if self._ignores_turns:
             pose = replace(pose, halted=True, stalled=True)
         is_kept = pose.halted or pose.is_at_a_door
@@ -98,10 +103,6 @@ class PilotedChassis:
             pose = self._chassis.pursue(lift, now) or pose
         done = pose.done and self._is_at(goal)
         return replace(pose, done=done, stop_cell=pilot.stop_cell, sight=pilot.sight)
-
-    @property
-    def _ignores_turns(self) -> bool:
-        return isinstance(self._chassis, FaultFinder) and self._chassis.fault() is VehicleFault.IGNORES_TURNS
 
     def _is_at(self, goal: Cell | None) -> bool:
         return self.pilot.is_at_rest and goal in (None, self.pilot.stop_cell)
