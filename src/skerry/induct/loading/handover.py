@@ -25,14 +25,14 @@ from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_list import correct_belt_list, unaccounted_for
 from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
-from skerry.induct.loading.filling import Filling
+from skerry.induct.loading.filling import Filling, first_trip_of
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.pairing import Pairing
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import LIFT_MS_MAX, OutcomeKind, Row
+from skerry.model.ledger_rows import LIFT_MS_MAX, UNWATCHED_LIFT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext, Sight
 from skerry.model.requests import BERTHS_BLOCKED
@@ -407,8 +407,7 @@ class HandoverControl:
         if was_held and loading.stage is Stage.LIFTING:
             self._filling.on_lifting(loading)
         elif loading.stage is Stage.MOVED:
-            if loading.was_put_off:
-                self._renumber_if_left_behind(loading, now)
+            self._renumber_if_left_behind(loading, now)
             self._filling.on_pickup(loading, now)
             self._record_pickup(loading, now)
             self._queue.on_pickup(loading, now)
@@ -419,15 +418,18 @@ class HandoverControl:
                 self._recorder.event("parcel_wedged", task=loading.task, remedy="take it off the belt")
 
     def _renumber_if_left_behind(self, loading: Loading, now: float) -> None:
-        """A robot that has come back for a parcel, after it has taken others to a chute, begins a new trip.
+        """A robot that has come back for a parcel, after it has got rid of the others, begins a new trip.
 
         The trip of the row with more call-offs wins a join, so this counts as one.
         """
         rows = self._ledger.rows
         if (row := rows.get(loading.task)) is None or not (row.trip and row.open):
             return
-        others = (one for one in rows.values() if (one.carrier, one.trip) == (row.carrier, row.trip))
-        if any(one.permits or one.rejected for one in others):
+        is_left_behind = row.trip != first_trip_of(row) and self._belt.began_a_trip(row.task)
+        if loading.was_put_off and not is_left_behind:  # below protocol level 2, no vehicle says that
+            others = (one for one in rows.values() if (one.carrier, one.trip) == (row.carrier, row.trip))
+            is_left_behind = any(one.permits or one.rejected for one in others)
+        if is_left_behind:
             trip = self._filling.on_ordered(Award(row.task, loading.robot, loading.speed_m_s, now))
             self._ledger.write(replace(row, trip=trip, call_offs=row.call_offs + 1))
 
@@ -439,7 +441,12 @@ class HandoverControl:
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
         if row.open:
-            is_timed = self._context.plan_port.protocol_level >= 2 and not loading.was_put_off
-            lift_ms = int(min(max(now - loading.lifting_at, 0.0) * 1000, LIFT_MS_MAX)) if is_timed else 0
+            lift_ms = _lift_ms(loading, now) if self._context.plan_port.protocol_level >= 2 else 0
             row = replace(row, picked_up_at=self._context.wall(), lift_ms=lift_ms)
         self._ledger.write(row)
+
+
+def _lift_ms(loading: Loading, now: float) -> int:
+    if loading.is_inherited:
+        return UNWATCHED_LIFT
+    return 0 if loading.was_put_off else int(min(max(now - loading.lifting_at, 0.0) * 1000, LIFT_MS_MAX))
