@@ -13,6 +13,7 @@ from tests.vehicles import test_lifts_that_go_wrong as lifts
 from tests.vehicles.habits import having
 from tests.vehicles.piloted import with_pilots
 from tests.vehicles.rigs import Wired
+from tests.vehicles.test_stale_loads import IsSlowToMissItsLoad
 from tests.vehicles.virtual_agv import Agv
 
 
@@ -69,3 +70,21 @@ def test_a_vehicle_faces_its_charger_charges_and_leaves():
     assert wired.reach(4, within_s=20) and wired.run(None, 10, lambda pose: wired.agv.charging)
     assert wired.agv.theta == pytest.approx(pi / 2)
     assert wired.reach(7, within_s=20) and not wired.agv.charging
+
+
+@pytest.mark.parametrize("falls", [False, True])
+def test_a_vehicle_turns_to_its_chute_and_reads_its_sensor_before_it_drops(falls):
+    """Bug 4300. The parcel slides off in the turn, and the vehicle would finish a drop of nothing."""
+
+    def pass_node(agv, node):
+        if falls and node["nodePosition"].get("theta") == pytest.approx(pi / 2, abs=0.01):
+            agv.aboard, agv.fell_at = 0, agv.now
+        Agv.pass_node(agv, node)
+
+    wired = Wired(having(IsSlowToMissItsLoad, pass_node=pass_node), doors.corridor())
+    chute = wired.floor.ejects[0]
+    wired.pilot.on_plan(wired.floor, {chute: pi / 2})
+    assert wired.reach(Lift("1", "pick", wired.floor.inducts[0], "induct-0")) and wired.reach(chute)
+    wired.run(chute, 4)
+    assert wired.run(Lift("2", "drop", chute, "eject-0"), 6, lambda pose: pose.done or pose.restarted)
+    assert (wired.pose.done, len(wired.agv.lifts)) == ((False, 1) if falls else (True, 2))

@@ -324,7 +324,16 @@ class Supervisor:
         """If it is not, a drive makes it so. A vehicle may go on charging all the same, from a pad."""
         is_there = self._lifts.stage_of(lift) is Stage.ORDERED or self.has_reached(lift.cell, state)
         is_ours = state.own_kind is not None or not state.order_id
-        return is_there and is_ours and (self._works_while_charging or not state.charging)
+        is_unplugged = self._works_while_charging or not state.charging
+        return is_there and is_ours and is_unplugged and not self._has_to_face_a_chute(lift, state)
+
+    def _has_to_face_a_chute(self, lift: Lift, state: State) -> bool:
+        """A parcel may fall in a turn, which a slow sensor would show as a delivery. So that is an order of
+        its own. The traffic pilot knows nothing of a chute's heading."""
+        if not (self.relay and self._lifts.watches_the_load(lift)) or self._lifts.stage_of(lift):
+            return False
+        has_tried = self.order is not None and (self.order.is_taken or self._orders.count >= _PLAIN_ATTEMPTS)
+        return not (has_tried or faces(state, self._chart.stop_at(lift.cell)))
 
     def _order_lift(self, lift: Lift, state: State, now: float) -> None:
         """An order that is sent again keeps its id, so the vehicle carries it out once."""
