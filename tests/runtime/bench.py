@@ -133,7 +133,7 @@ class Bench:
                 site.setdefault("equipment", {}).update(real="vehicles", blind_stands=True)
 
     def start(self, *names: str) -> None:
-        if not self._runs_a_node:
+        if not self._runs_a_node and (self.folder / "site.plan").stat().st_size:  # a test may have damaged it
             self.declare_vehicles()
         for name in names:
             self.spawn(name, [*SKERRY, name.partition("-")[0], str(self.folder / f"{name}.toml")])
