@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from skerry.admin.blind_stands import why_a_stand_would_stop
 from skerry.admin.upgrade import Progress
 from tests.admin.test_commands import site
 from tests.admin.test_inventory import SHORT, VDA, VEHICLE, folder, init
@@ -55,3 +56,14 @@ def test_an_upgrade_stops_no_stand_unasked(at_level_1):
     status, said = at_level_1.run("upgrade", "--yes")
     assert status == 1 and "`--accept blind-stand`" in said
     assert at_level_1.run("upgrade", "--yes", ACCEPT)[0] == 0 and has_blind_stands(at_level_1.folder)
+
+
+def test_a_real_vehicle_whose_file_is_only_on_its_machine_counts_as_blind(site):
+    """Bug 4262."""
+    signed = site.folder.plan()
+    assert not why_a_stand_would_stop(site.folder, signed)
+    settings = replace(
+        signed.plan.settings, equipment=replace(signed.plan.settings.equipment, real="vehicles")
+    )
+    real = site.folder.sign(replace(signed.plan, settings=settings), signed.site)
+    assert "would load no parcel onto robot-0" in why_a_stand_would_stop(site.folder, real)

@@ -13,6 +13,7 @@ from skerry.archive import file, find_archived
 from skerry.archive.file import ms_of
 from skerry.archive.retention import DAY_MS
 from skerry.archive.writer import writing
+from skerry.client.transport import _middle_of
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.tasks import State
 from tests.archive.records import DAY, HOUR, NOON, SECOND, query, run, store, task
@@ -83,6 +84,13 @@ def test_a_gap_and_the_time_that_was_read_go_by_the_stations_clocks(tmp_path, mo
             run(*once)
     ((to_ms, read_to_ms),) = query(once[0], "SELECT min(to_ms), max(read_to_ms) FROM gaps, stations")
     assert pruned_ms - 600_000 < min(to_ms, read_to_ms) <= max(to_ms, read_to_ms) <= file.now_ms() + 1
+
+
+@pytest.mark.parametrize("errors", [(0, 1), (-1, 0), (0, 0, 1), (0, 0, 1, 1)])
+def test_one_wrong_clock_is_outvoted(errors):
+    """Bug 4261."""
+    now = datetime.now(UTC)
+    assert abs(_middle_of([now + error * HOUR for error in errors]) - now) < HOUR / 2
 
 
 @pytest.mark.parametrize(

@@ -336,5 +336,8 @@ def test_the_apostrophe_that_a_report_puts_before_a_barcode_is_refused(site, tmp
     for cell in (f"'{barcode}", f'"\'{barcode}"'):
         status, said = run_batch(site, tmp_path, "submit", f"barcode,eject\n{cell},eject-0\n")
         assert status == 2 and "apostrophe" in said
+    to_leeds = f"barcode,eject,destination\n{barcode},eject-0,'10-LEEDS\n"  # bug 4264
+    status, said = run_batch(site, tmp_path, "submit", to_leeds)
+    assert status == 2 and "destination" in said and "apostrophe" in said
     status, said = run_batch(site, tmp_path, "cancel", f'barcode\n="\'{barcode}"\n')
     assert status == 1 and "404" in said

@@ -79,7 +79,7 @@ def test_a_stand_from_which_a_stand_in_has_picked_stops_when_the_site_becomes_re
     eventually(lambda: "stand_stopped" in site.log("induct-0"))
 
 
-@pytest.mark.parametrize("witness", ["the plan", "a chute"])
+@pytest.mark.parametrize("witness", ["the plan", "a file beside it", "a chute"])
 def test_a_stand_in_that_comes_first_is_refused(site, witness):
     if witness == "a chute":
         with site.editing("eject-0") as file:
@@ -93,9 +93,12 @@ def test_a_stand_in_that_comes_first_is_refused(site, witness):
         make_real(site, "robot-0")
         refused = skerry("up", site.folder, "--no-console")
         assert refused.returncode == 2 and "that the plan doesn't declare" in refused.stderr
-        applied = skerry("plan", "apply", "--yes", "--site", site.folder)
-        assert "set equipment.real from its default to vehicles" in applied.stdout, applied.stderr
-        shutil.move(site.folder / "robot-0.toml", site.folder.parent)
+        if witness == "the plan":
+            applied = skerry("plan", "apply", "--yes", "--site", site.folder)
+            assert "set equipment.real from its default to vehicles" in applied.stdout, applied.stderr
+            shutil.move(site.folder / "robot-0.toml", site.folder.parent)
+        else:  # bug 4265
+            site.declare_vehicles = lambda: None
         site.start("induct-0", "eject-0")
     site.submit("A")
     site.start("robot-1")

@@ -4,9 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from skerry.admin.site_edits import editing
+from skerry.admin.plan_draft import read_draft
+from skerry.admin.site_edits import add_token, editing, with_real_hardware
 from skerry.admin.site_folder import SiteFolder
 from skerry.floors.floor import map_text
+from skerry.model.api_tokens import Role
+from skerry.model.errors import BadInput
 from skerry.runtime.drivers.declared import why_unfit
 from skerry.runtime.drivers.plugins import Port, load_driver
 from tests.admin.test_mirrors_and_zones import run
@@ -70,6 +73,20 @@ def test_a_curve_that_forbids_rotation_is_refused_for_vehicles_with_scanners(tmp
     with bench(tmp_path, inducts=3, robots=2, floor=Path("scenarios/racetrack.lif").resolve()) as site:
         assert "forbids rotation on the curve" in with_vehicles(site, DATA_SHEET)
         assert not SiteFolder(site.folder).plan().plan.settings.has_scanners
+
+
+def test_what_is_in_force_already_holds_up_no_other_change(tmp_path):
+    """Bug 4263. The last release signed such curves, with a data sheet that it had guessed."""
+    with bench(tmp_path, inducts=3, robots=2, floor=Path("scenarios/racetrack.lif").resolve()) as site:
+        with site.editing("site") as config:
+            config["equipment"] = {"real": "vehicles", "accel_m_s2": 2.0, "traffic": {}, "scanner": {}}
+        folder = SiteFolder(site.folder)
+        add_token(folder, "night-shift", Role.READ)
+        assert "night-shift" in with_real_hardware(folder, read_draft(folder.draft_file)).tokens
+        with editing(folder, unfinished=True) as config:
+            config["equipment"]["accel_m_s2"] = 1.0
+        with pytest.raises(BadInput, match="guesses neither"):
+            with_real_hardware(folder, read_draft(folder.draft_file))
 
 
 def test_a_floor_with_no_room_for_traffic_control_is_refused(tmp_path):

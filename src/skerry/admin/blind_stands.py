@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, in_words, is_mirror, name_of
+from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import InductFile, RobotFile, read_file
 from skerry.site_plan import Draft, SignedPlan
 
@@ -31,18 +32,21 @@ def why_a_stand_would_stop(folder: SiteFolder, signed: SignedPlan) -> str:
     """By the nodes' files in the folder. Empty if they show no stand that would refuse a vehicle."""
     plan = signed.plan
     nodes = () if plan.settings.equipment.blind_stands else plan.existing(Kind.ROBOT, Kind.INDUCT)
-    blind = [node for node in nodes if not is_mirror(node) and _is_blind(node, folder.path)]
+    is_real = plan.settings.equipment.declared is Real.VEHICLES
+    blind = [node for node in nodes if not is_mirror(node) and _is_blind(node, folder.path, is_real)]
     stands, robots = ([node for node in blind if (node < Kind.INDUCT) is side] for side in (False, True))
     if not (stands and robots):
         return ""
-    return f"{in_words(stands)} would load no parcel onto {in_words(robots)}, since {WHY_STANDS_ARE_BLIND}"
+    whom = f"by their files in this folder, {in_words(stands)} would load no parcel onto {in_words(robots)}"
+    return f"{whom}, since {WHY_STANDS_ARE_BLIND}"
 
 
-def _is_blind(node: NodeId, folder: Path) -> bool:
-    """Whether it has a belt with no driver, or a VDA 5050 vehicle that reads no barcodes."""
+def _is_blind(node: NodeId, folder: Path, is_real: bool) -> bool:
+    """Whether it has a belt with no driver, or a vehicle that reads no barcodes. On a site with real
+    vehicles it does unless its file shows otherwise, since the true file may be only on its own machine."""
     with suppress(BadInput):
         if node >= Kind.INDUCT:
             return read_file(folder / f"{name_of(node)}.toml", InductFile).belt is None
         vehicle = read_file(folder / f"{name_of(node)}.toml", RobotFile).vehicle
-        return vehicle.get("kind") == "vda5050" and not vehicle.get("load_id_is_barcode")
-    return False
+        return (is_real or vehicle.get("kind") == "vda5050") and not vehicle.get("load_id_is_barcode")
+    return is_real

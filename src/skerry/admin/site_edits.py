@@ -120,11 +120,17 @@ def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
         equipment = replace(equipment, real="vehicles" if real is Real.VEHICLES else "stations")
     robots = sum(kind_of(node) is Kind.ROBOT for node in draft.nodes)
     has_sheet = equipment.declared is Real.VEHICLES and robots > 1 and equipment.scanner is not UNSET
+    # What is in force already holds up no other change, such as the revocation of a token.
+    old = signed.plan
+    is_in_force = old.settings.has_scanners and old.settings.equipment == equipment
     if has_sheet or (any_takes_orders(named) and equipment.needs_scanners_for(robots)):
-        check_data_sheet_is_stated(folder.draft_file)
+        if not (is_in_force and 1 < len(old.existing(Kind.ROBOT)) >= robots):
+            check_data_sheet_is_stated(folder.draft_file)
         equipment = replace(equipment, traffic=equipment.traffic or TrafficSettings())
     has_real_scanners = equipment.declared is Real.VEHICLES and equipment.scanner is not UNSET
-    if has_real_scanners and (objections := "; ".join(objections_to(draft.layout.tracks))):
+    known = [*objections_to(old.layout.tracks)] if is_in_force else []
+    new = [one for one in objections_to(draft.layout.tracks) if one not in known]
+    if has_real_scanners and (objections := "; ".join(new)):
         raise BadInput(f"{folder.draft_file}: {objections}")
     return draft._replace(settings=replace(draft.settings, equipment=equipment))
 

@@ -136,6 +136,9 @@ def _read_lines(
         for cells in table.rows:
             if any(cell for place, cell in enumerate(cells) if not any(columns[place : place + 1])):
                 raise BadInput("has a cell in a column with no heading. Put spaces between a task's chutes")
+            for place, (column, cell) in enumerate(zip(columns, cells, strict=False)):
+                if "'" in cell:
+                    _refuse_an_apostrophe(column, table.as_written(place))
             line: _Line = {
                 name: _value(name, cell) for name, cell in zip(columns, cells, strict=False) if cell
             }
@@ -150,6 +153,14 @@ def _read_lines(
     return lines
 
 
+def _refuse_an_apostrophe(column: str, cell: WrittenCell) -> None:
+    if (text := cell.text.strip()).startswith("'") and not cell.is_formula:
+        raise BadInput(
+            f"{column}: {text[:80]!r}: reports and spreadsheets put an apostrophe before text. Remove it, "
+            f'or write ="{text[:80]}" if it belongs there'
+        )
+
+
 def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
     """A barcode may begin or end with a space. Within quotes it does, and elsewhere that is unlikely."""
     barcode = cell.text if cell.is_quoted else cell.text.strip()
@@ -158,11 +169,6 @@ def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
         way_out = "" if rounded[1] else ", or put a barcode that is meant in double quotes"
         raise BadInput(
             f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text{way_out}"
-        )
-    if barcode.startswith("'") and not cell.is_formula:
-        raise BadInput(
-            f"barcode: {barcode!r}: reports and spreadsheets put an apostrophe before a barcode. Remove it, "
-            f'or write ="{barcode}" if it belongs to the barcode'
         )
     may_be_another = action != "submit" and barcode != cell.text and is_barcode(cell.text)
     return {"barcode": barcode, _WITH_SPACES: cell.text} if may_be_another else {"barcode": barcode}

@@ -17,7 +17,7 @@ from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
 from skerry.ledger.replica import Replica
 from skerry.model.cell import Cell
-from skerry.model.ledger_rows import NO_SPOT, LedgerHeader
+from skerry.model.ledger_rows import FIRST_PLACE, NO_SPOT, LedgerHeader
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import ChuteStatus, EvacuationReport, Health, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
@@ -268,7 +268,7 @@ class OperatorRequests(Answering):
             known = self._registry.about(node)
             while not self._readiness.serving:  # until then, its plan may lack some of the voters
                 yield None
-            yield from self._drains.settle(node)
+            yield from self._drains.settle(node, is_resume=not on)
             if stamp is not None and self._registry.about(node) != known:
                 yield STALE  # another station has taken a request that this one's client may have made since
             else:
@@ -278,9 +278,8 @@ class OperatorRequests(Answering):
         def tell(answer: TaskResponse) -> None:
             if answer.code is StatusCode.UNAVAILABLE and self._readiness.serving:
                 voters = len(self._drains.voters)
-                detail = (
-                    f"{quorum_size(voters)} of the {voters} induct stations have to save it, and fewer did"
-                )
+                needed = quorum_size(voters) if node < FIRST_PLACE else (voters + 2 - on) // 2
+                detail = f"{needed} of the {voters} induct stations have to save it, and fewer did"
                 answer = replace(answer, detail=detail)
             reply(answer)
 

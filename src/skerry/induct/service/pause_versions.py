@@ -11,23 +11,23 @@ from math import inf
 from skerry.model.ledger_rows import ServiceState, Subject
 
 _ROUNDS_MAX = 4096
-_MISSED_ROUNDS = 64
-"""A pause that too few stations have settled skips so many, since the silent ones may have later resumes."""
+_MISSED_ROUNDS = 1024
+"""A pause skips so many if the silent stations may have later resumes."""
 _ROUNDS_A_WRITE = 2
 
 
 class PauseVersions:
     def __init__(self, write_s: float) -> None:
         """No write lasts longer than `write_s`."""
-        self.unsettled: set[Subject] = set()
-        """The subjects whose last settling has ended without a quorum."""
+        self.may_lack_resumes: set[Subject] = set()
+        """The subjects that only the lesser half of the stations has last settled."""
         self._write_s = write_s
         self._heard_rounds: dict[Subject, int] = {}
         self._due_at: dict[Subject, tuple[ServiceState, float]] = {}
 
     def rounds_to_skip(self, own: ServiceState, *, is_pause: bool) -> int:
         behind = max(self._heard_rounds.get(own.node, 0) - own.round, 0)
-        return min(behind, _ROUNDS_MAX) + _MISSED_ROUNDS * (is_pause and own.node in self.unsettled)
+        return min(behind, _ROUNDS_MAX) + _MISSED_ROUNDS * (is_pause and own.node in self.may_lack_resumes)
 
     def is_overdue(self, own: ServiceState, heard: ServiceState, now: float) -> bool:
         """Notes an order that outranks the station's. True once no write that is under way can explain it."""

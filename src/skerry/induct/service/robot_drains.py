@@ -23,12 +23,13 @@ A robot follows the highest version that it has heard. If the stations have lost
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
 
 The fleet has to be paused and resumed whenever it works, which it may do with half of the stations. So the
-settling of a place's state waits only a moment for a quorum, and then makes do with half. A pause that the
-robots ignore for a lost resume is written again above that (`pause_versions.py`). A resume never is, since
-only an operator may set the fleet going.
+settling of a place's state waits only a moment for a quorum, and then makes do with half. Of two equal halves
+only the one with the first station may resume, and the other's pauses outrank all that it has missed. A pause
+that the robots ignore for a lost resume is written again above that (`pause_versions.py`). A resume never is,
+since only an operator may set the fleet going.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Set
+from collections.abc import Callable, Generator, Iterable, Iterator, Set
 from itertools import count
 from math import inf
 
@@ -53,6 +54,11 @@ _States = tuple[ServiceState, ...]
 
 def quorum_size(stations: int) -> int:
     return min(stations, (stations + LOST_DISKS_BORNE) // 2 + 1)
+
+
+def is_the_lesser_half(some: Set[NodeId], voters: Set[NodeId]) -> bool:
+    """Any two groups of half or more of the voters share a station, unless one is such a half."""
+    return 2 * len(some) == len(voters) > 0 and min(voters) not in some
 
 
 def read_size(stations: int) -> int:
@@ -84,7 +90,7 @@ class RobotDrains:
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
         self._pause_versions = PauseVersions(write_s)
-        self._catching_up = self.read(me)
+        self._catching_up: Iterator[None] = self.read(me)
         self.has_caught_up = False
 
     @property
@@ -117,11 +123,11 @@ class RobotDrains:
         skipped = self._pause_versions.rounds_to_skip(own, is_pause=drained)
         posted = own.followed_by(service, self._me, spot, skipped)
         yield from self._offer(posted, until)
-        yield from self.settle(robot)
+        yield from self.settle(robot, is_resume=not drained)
         while self._registry.about(robot) != posted:
             yield
         self._registry.post(robot, service, spot)
-        yield from self.settle(robot)
+        yield from self.settle(robot, is_resume=not drained)
 
     def _offer(self, state: ServiceState, until: float) -> Iterator[None]:
         """It ends once this station has heard of a change."""
@@ -191,24 +197,29 @@ class RobotDrains:
                 sender, ShareServiceState(True, message.nonce, states[0], states[1:], self._wire.now)
             )
 
-    def settle(self, robot: NodeId) -> Iterator[None]:
-        return self._settle_place(robot) if robot >= FIRST_PLACE else self._share((robot,), quorum_size)
+    def settle(self, robot: NodeId, *, is_resume: bool = False) -> Iterator[None]:
+        if robot < FIRST_PLACE:
+            return self._share((robot,), quorum_size)
+        return self._settle_place(robot, is_resume)
 
-    def _settle_place(self, place: Subject) -> Iterator[None]:
+    def _settle_place(self, place: Subject, is_resume: bool) -> Iterator[None]:
         patient_until = self._wire.now + _QUORUM_ANSWERS_S
 
         def needed(stations: int) -> int:
             return quorum_size(stations) if self._wire.now < patient_until else (stations + 1) // 2
 
-        yield from self._share((place,), needed)
-        unsettled = self._pause_versions.unsettled
-        (unsettled.discard if self._wire.now < patient_until else unsettled.add)(place)
+        agreeing = yield from self._share((place,), needed, not_by_the_lesser_half=is_resume)
+        behind = self._pause_versions.may_lack_resumes
+        (behind.add if is_the_lesser_half(agreeing, self.voters) else behind.discard)(place)
 
     def read(self, *nodes: NodeId) -> Iterator[None]:
         """When it ends, this station knows every state that was settled before it began."""
         return self._share(nodes, read_size)
 
-    def _share(self, nodes: tuple[NodeId, ...], needed: Callable[[int], int]) -> Iterator[None]:
+    def _share(
+        self, nodes: tuple[NodeId, ...], needed: Callable[[int], int], *, not_by_the_lesser_half: bool = False
+    ) -> Generator[None, None, set[NodeId]]:
+        """Returns the stations that have this one's states."""
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
         asked, ask_at, roll_call = None, -inf, RollCall(self._me, len(self.voters))
@@ -222,7 +233,9 @@ class RobotDrains:
                     continue
                 lacking = [voter for voter in sorted(voters) if replies.get(voter) != states]
                 if len(voters) - len(lacking) >= needed(len(voters)):
-                    return
+                    agreeing = voters.difference(lacking)
+                    if not (not_by_the_lesser_half and is_the_lesser_half(agreeing, voters)):
+                        return agreeing
                 if states != asked or self._wire.now >= ask_at:
                     to_ask = lacking if states != asked else roll_call.next_round(lacking)
                     again_s = max(ASK_AGAIN_S, self._wire.round_trips.repeat_s())
