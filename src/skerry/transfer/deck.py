@@ -74,6 +74,7 @@ class Deck(Struct, frozen=True):
     goes_by_order: bool = False  # the last lift that a station ordered is a pick at a blind stand
     given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
     emptied: str = ""  # the id of a drop that was not seen to end, after which only its own parcel was gone
+    is_drop_unsound: bool = False  # if the load goes, the drop under way has not been shown to have taken it
     first_pick: str = ""  # the id of the last that began with nothing aboard
 
     @property

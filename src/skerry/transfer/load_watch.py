@@ -8,7 +8,7 @@ from skerry.model.evidence import ParcelEvidence
 from skerry.model.ports import NodeContext
 from skerry.transfer.deck import DeckFile
 from skerry.transfer.deck_checks import is_missing, names_its_parcel
-from skerry.transfer.hardware import Pose
+from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
 
 _FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
 
@@ -19,6 +19,10 @@ class LoadWatch:
         self._file = file
         # By position, when a parcel that is missing now counts as gone.
         self._missed_at: dict[int, float] = {}
+        self._kept = (
+            "",
+            inf,
+        )  # a drop that is done with its load still shown, and when that is no longer a lag
 
     def watch(self, pose: Pose, now: float, *, stands: bool) -> float:
         """Says when it is to be called again."""
@@ -47,6 +51,21 @@ class LoadWatch:
         if deck is not self._file.deck:
             self._file.note(deck)
         return due
+
+    def watch_the_drop(self, drop: Lift, pose: Pose, now: float, *, is_new: bool) -> float:
+        """On any chassis, a load has to be there as its drop begins, and to go within a lag of its end.
+        `is_new` is for the first pose of a drop that was just ordered. Says when to be called again."""
+        deck, loaded = self._file.deck, pose.sensor(drop.position).loaded
+        if is_new:
+            self._kept = "", inf
+        if pose.done and loaded and self._kept[0] != drop.id:
+            self._kept = drop.id, now + SENSOR_LAG_S + pose.load_lag_s
+        stuck_at = self._kept[1] if self._kept[0] == drop.id else inf
+        has_yet_to_begin = not pose.done and (is_new or pose.last_lift not in ("", drop.id))
+        if now >= stuck_at or (has_yet_to_begin and deck.was_loaded and loaded is False):
+            self._file.note(replace(deck, is_drop_unsound=True))
+            return inf
+        return stuck_at
 
     def check_the_barcodes(self, pose: Pose) -> None:
         """If the vehicle reads barcodes, a load is its label's parcel only by an exact match.

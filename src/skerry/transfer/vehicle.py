@@ -293,6 +293,10 @@ class ChassisVehicle:
         if not is_first:  # the file has yet to be checked
             self._watch.check_the_barcodes(pose)
             deck = self._file.deck
+        if lift and lift.delivers and not (is_first or stops):
+            is_new = lift != self._tried
+            self.due_at = min(self.due_at, self._watch.watch_the_drop(lift, pose, now, is_new=is_new))
+            deck = self._file.deck
         if lift != self._tried:
             self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
         if is_first and (lost := deck_checks.lost_positions(deck, pose)):
@@ -415,6 +419,9 @@ class ChassisVehicle:
     def _end_well(self, lift: Lift, pose: Pose) -> None:
         end, deck = self.end, self._file.deck
         position, sensor = deck.at(lift.position), pose.sensor(lift.position)
+        if lift.delivers and deck.is_drop_unsound:
+            self._distrust(pose, only_the_lift=True)
+            return
         if (is_shown := end.has_emptied(lift)) is None:
             self.due_at = min(self.due_at, end.inquire(lift).ask_at)
             return
