@@ -33,7 +33,7 @@ _REMEDIES = {
     Trouble.ORDER_UNHEARD: "Keep clear of it. If this lasts, bring it within radio range of another robot.",
     Trouble.BERTHS_BLOCKED: "Go to the station, and move whatever stands in its berths or on the way in.",
     Trouble.STAND_STOPPED: "Go to the stand. It loads nothing until you have answered.",
-    Trouble.HARDWARE_FAULT: "Check that device and its cable. The station's log has the details.",
+    Trouble.HARDWARE_FAULT: "Do as it says, or check that device and its cable. The log has the details.",
     Trouble.RIVAL_PLAN: "Join the two plans. Until then, the nodes on the other plan do no work here.",
     Trouble.PLAN_CRAWLS: "Finish the change of plan. Until then, vehicles drive very slowly.",
     Trouble.STATION_FULL: "Put parcels on other belts, and check that enough robots are in service.",
