@@ -52,8 +52,12 @@ def test_a_revocation_takes_the_site_s_plan_whole_if_its_rival_clashes(tmp_path,
     for node in site.members.keys() - site.stations.keys():
         start_on(site, node, site.folder.path)
     start_on(site, id_of("eject-0"), copy)
-    before = site.folder.plan().plan
-    assert site.run(*REVOKE, "--accept=rival-plans")[0] == 1
+    signed = site.folder.plan()
+    before = signed.plan
+    for command in (REVOKE, ("keys", "rotate")):
+        status, said = site.run(*command, "--accept=rival-plans")
+        assert (status, site.versions(), site.folder.plan()) == (1, {2}, signed), said
+        assert "stranded:eject-1" in said
     status, said = site.run(*REVOKE, "--accept=rival-plans", "--accept=stranded:eject-1")
     joined = site.folder.plan().plan
     assert status == 0 and {
@@ -64,6 +68,9 @@ def test_a_revocation_takes_the_site_s_plan_whole_if_its_rival_clashes(tmp_path,
         id_of("robot-0"),
         id_of("eject-1"),
     }
+    for command in ("pull", "diff"):
+        status, said = site.run("plan", command)
+        assert status == 0, said
 
 
 def test_a_folder_signs_no_plan_in_which_something_is_shared(tmp_path):

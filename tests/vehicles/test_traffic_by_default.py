@@ -3,10 +3,12 @@
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_edits import add_token, editing, with_real_hardware
 from skerry.admin.site_folder import SiteFolder
+from skerry.cli import skerry as command
 from skerry.floors.floor import map_text
 from skerry.model.api_tokens import Role
 from skerry.model.errors import BadInput
@@ -20,13 +22,17 @@ from tests.vehicles.test_shared_site import DATA_SHEET
 
 def with_vehicles(site, equipment, radio=(("eject_radios", False),)):
     """Edits the files, and returns what `skerry plan apply` then says."""
+    before = SiteFolder(site.folder).plan()
     for name in site.names:
         if name.startswith("robot"):
             use_a_vehicle(site, 9, name, serial_number=name)
     with editing(SiteFolder(site.folder), unfinished=True) as config:
         config["equipment"] = equipment
         config["radio"].update(radio)
-    return run("plan", "apply", "--site", site.folder, "--yes", "--accept", "never-started", "--patience", 0)
+    words = "plan", "apply", "--site", site.folder, "--yes", "--accept", "never-started", "--patience", 0
+    done = CliRunner().invoke(command, list(map(str, words)))
+    assert (done.exit_code == 0) is (SiteFolder(site.folder).plan() != before), done.output
+    return f"{done.output}{done.exception or ''}"
 
 
 @pytest.mark.parametrize(

@@ -107,10 +107,10 @@ def _exception(told: Event) -> str | None:
     return "late" if 0 < _seconds(told.get("cutoff")) < _counted_at(told) else None
 
 
-def _marks(told: Event, report: Event, if_unsure: bool, *, came_again: bool = False) -> set[tuple[str, ...]]:
+def _marks(told: Event, report: Event, if_unsure: bool, *, is_replaced: bool = False) -> set[tuple[str, ...]]:
     """Where that outcome counts in the report. A delivery with no time may have missed a cutoff.
 
-    So may a task that was given up, if its barcode `came_again`, since the later task may take its place.
+    So may a task that was given up, if it `is_replaced` by another.
     """
     kind = _exception(told)
     if if_unsure and not kind and told.get("cutoff") and not told.get("ended_at"):
@@ -120,7 +120,7 @@ def _marks(told: Event, report: Event, if_unsure: bool, *, came_again: bool = Fa
     if not report["by"]:
         return {("'" + told["id"], str(told["attempt"]), told["induct"], kind)} if kind else set()
     has_missed = kind == "late"
-    if told["state"] == "undeliverable" and (if_unsure or not came_again):
+    if told["state"] == "undeliverable" and (if_unsure or not is_replaced):
         has_missed = 0 < _seconds(told.get("cutoff")) < report["until"]
     counts = [told["state"], *["missed_cutoffs"] * has_missed]
     line = told.get(report["by"].replace("chute", "eject")) or ""
@@ -139,16 +139,28 @@ def _is_certain(judge: Judge, task: Task, report: Event) -> bool:
     return task.ended_by + judge.story["began"] < report["until"] and len({e.outcome for e in task.ends}) == 1
 
 
+def _replaces(later: Event, told: Event, report: Event) -> bool:
+    """Whether a task of the same barcode ended later in the period, and had that cutoff or has met it."""
+    cutoff = _seconds(told.get("cutoff"))
+    has_it = _seconds(later.get("cutoff")) == cutoff and later["state"] != "cancelled"
+    has_met_it = later["state"] == "delivered" and 0 < _seconds(later.get("ended_at")) <= cutoff
+    is_later = not later.get("ended_at") or _counted_at(told) <= _counted_at(later)
+    return is_later and _counted_at(later) < report["until"] and (has_it or has_met_it)
+
+
 def check_reports(judge: Judge) -> None:
     """No report counts what did not happen, and one that exits with 0 leaves nothing out."""
-    uses = Counter(task.barcode for task in judge.tasks.values() if task.ends)
+    uses = defaultdict[str, list[Task]](list)
+    for task in judge.tasks.values():
+        uses[task.barcode].append(task)
     for report in judge.of["report"] if judge.complete else ():
         least, most = Counter[tuple[str, ...]](), Counter[tuple[str, ...]]()
         for task in judge.tasks.values():
             most.update({mark for one in task.ends for mark in _marks(one.task, report, True)})
             if report["exit"] == 0 and _is_certain(judge, task, report):
-                came_again = uses[task.barcode] > 1
-                least.update(_marks(task.ends[0].task, report, False, came_again=came_again))
+                others = (one.task for other in uses[task.barcode] if other is not task for one in other.ends)
+                is_replaced = any(_replaces(other, task.ends[0].task, report) for other in others)
+                least.update(_marks(task.ends[0].task, report, False, is_replaced=is_replaced))
         said, t, file = _reported(report), report["t"], report["file"]
         has_gaps = any(one["gaps"] for one in judge.of["archive"] if one["file"] == file)
         ok = report["exit"] in ((0,) if report["is_due"] and not has_gaps else (0, 1))
