@@ -19,9 +19,7 @@ SOUGHT_S = 70.0
 _ASK_AGAIN_S = 2.0
 _DOCKED_S = 2.0
 _BATCH_S = 0.3  # a report that is not about a crossing of this relay's may wait so long for others
-_SAYS_ITS_PLAN = (
-    3  # times, since a robot that misses this answer may crawl for minutes before it hears another
-)
+_SAYS_ITS_PLAN = 3  # times, since a robot that misses it may crawl for minutes
 _MOST_SEARCHES = 2048
 _MOST_WAITING = 256  # reports for one station
 
