@@ -39,3 +39,5 @@ The call changed which frames a simulated robot lost. One at the edge of a stati
 ## What is left
 
 Beside the snapshot, the call goes by the caller's plan. If all stations and all other robots go back to a plan that lacks the holder, only an owner that overhears the holder waits for it.
+
+Of the twelve seeds with scanners in the default campaign, 37100188 now fails. It passes if the owners trust every disk, as they used to. It has crowded tracks, a poor radio and no eject radios. The last call ends after about 330 s, and a carrier then drives about for 1,500 s more without reaching its chute, until its parcel is given up. That looks like bug 2500 on another course, but its cause was not found.
