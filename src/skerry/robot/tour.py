@@ -5,7 +5,8 @@ order. The robot orders them anew when one is sent to another chute, and after a
 
 A parcel that can't be unloaded is *put off*: it goes to the end, with any others for its chute. While some
 parcel has yet to be tried, that happens as soon as the robot would wait or ask the way. After that the
-parcels take turns, each long enough to ask the way, so that none holds another aboard.
+parcels take turns, each long enough to ask the way, so that none holds another aboard. Parcels for one chute
+take turns too, since only the ledger knows which of them can go elsewhere.
 
 The last parcel's chute was chosen longest ago. If it has others, the robot asks the way at the stop before.
 """
@@ -95,7 +96,7 @@ class Tour:
             self._reorder(state)
         elif first is self._followed and self._turn_is_over(state, session, now):
             self._context.recorder.count("robot_put_a_parcel_off")
-            blocked = [course for course in self._courses if course.chute == first.chute]
+            blocked = [*(course for course in self._courses[1:] if course.chute == first.chute), first]
             self._put_off = [course for course in self._put_off if course not in blocked] + blocked
             self._reorder(state)
         if (first := self._courses[0]) is self._followed:
@@ -121,7 +122,7 @@ class Tour:
 
     def _turn_is_over(self, state: VehicleState, session: DockSession | None, now: float) -> bool:
         first, floor = self._courses[0], self._context.floor
-        other = next((course for course in self._courses if course.chute != first.chute), None)
+        other = min(self._courses[1:], key=lambda course: course.chute == first.chute, default=None)
         if other is None or state.halted:
             return False
         is_turned_back = first.is_waiting or first.neighbour is not None
@@ -131,7 +132,8 @@ class Tour:
         elif is_near or state.cell == floor.cell_of(first.drop_off):
             self._came_at = min(self._came_at, now)
         self._turn_began_at = min(self._turn_began_at, now if is_turned_back else self._came_at)
-        stuck_at, ends_at = self._came_at + _STUCK_S, self._turn_began_at + _TURN_S
+        stuck_at = inf if other.chute == first.chute else self._came_at + _STUCK_S
+        ends_at = self._turn_began_at + _TURN_S
         self.due = min((at for at in (stuck_at, ends_at) if at > now), default=inf)
         if other not in self._put_off:
             return is_turned_back or now >= stuck_at

@@ -16,6 +16,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     carried            void           likewise, once a chute hears its carrier; then chute_full
     on the belt        no_robot       no robot fetches it (`HandoverControl.count_waiting`)
     void               unconfirmed    the station answers `Voided`, but its unloading is in doubt
+    on the belt        void           its station is retired; then induct_retired (`_end_left_behind`)
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
     loading, in doubt  void           likewise, but the belt sees the parcel wait; then no_robot
     off the belt       void           it has waited too long over several starts (`_end_inherited`)
@@ -49,6 +50,7 @@ from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
 from skerry.induct.outcomes.inherited_waits import InheritedWaits
 from skerry.induct.outcomes.permit_recall import PermitRecall
+from skerry.ledger.evacuation import is_surely_on_the_belt
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
@@ -157,6 +159,8 @@ class OverdueTracker:
             for row in self.open_rows():
                 if ParcelEvidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
+                elif self._is_left_behind(row):
+                    self._end_left_behind(row, now)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
@@ -301,6 +305,17 @@ class OverdueTracker:
         else:
             self._ledger.write(row.with_end(RowOutcome(OutcomeKind.DELIVERED)))
 
+    def _is_left_behind(self, row: Row) -> bool:
+        """On a retired station's belt. Its row shows that, so its chute need not be asked."""
+        return self._handover is None and is_surely_on_the_belt(row, self._ledger.header)
+
+    def _end_left_behind(self, row: Row, now: float) -> None:
+        if self._is_void(row.task):
+            self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
+        elif not row.void and (timer := self._timers.get(row.task)) and now >= timer.void_at:
+            self._recorder.count("token_voided")
+            self._ledger.write(replace(row, void=True))
+
     def _end_unseen(self, row: Row) -> None:
         remedy = "look for the parcel. Give its vehicle or chute a sensor, or set the robot's trust_lifts"
         if row.is_mistaken:
@@ -413,7 +428,7 @@ class OverdueTracker:
             self._eject_prober.on_fallen_silent(eject)
         if self._dead_ends.is_gone(eject) and not self._is_paused:
             for row in rows:
-                if row.eject != eject:
+                if row.eject != eject or self._is_left_behind(row):
                     continue
                 if self._handover and row.task in self._handover.parcels:
                     if all(map(self._dead_ends.is_gone, row.chutes)):
