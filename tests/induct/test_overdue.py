@@ -8,6 +8,7 @@ import pytest
 from skerry.floors.floor import Floor
 from skerry.ledger.replica import Replica
 from skerry.model.tasks import StatusCode
+from skerry.robot import RobotConfig
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
 from tests.known_issues import expect, known_issue
@@ -723,3 +724,44 @@ def test_a_stall_does_not_put_off_the_end_of_a_parcel_that_no_robot_was_given(st
         site.resume(station)
     site.run(40)
     assert site.outcome("p", FIRST) == "induct_retired"
+
+
+def test_a_station_that_hears_but_is_not_heard_gives_no_parcel_up() -> None:
+    """Bug 4201. Its mirrors keep sending it the row of the parcel that was on its way."""
+    site = FakeSite(6)
+    site.submit("carried")
+    site.submit("waiting")
+    site.run(5)
+    site.fate = lambda point: math.inf if (point.node, point.what) == (HOME, "wire") else 0.0
+    site.run(400)
+    site.fate = lambda point: 0.0
+    site.run(60)
+    assert [site.outcome("carried"), site.outcome("waiting")] == ["delivered"] * 2
+
+
+def test_a_retired_belts_parcel_needs_no_word_from_its_chute() -> None:
+    """Bug 4064."""
+    site = FakeSite(6, robots=0)
+    site.submit("p")
+    site.crash(HOME)
+    site.crash(EJECT)
+    site.run(5)
+    assert site.ask(FIRST, "retire", HOME).code is StatusCode.OK
+    site.run(20)
+    assert site.outcome("p", FIRST) == "induct_retired"
+
+
+@pytest.mark.parametrize("back_after_s", [100, 130])
+def test_a_robots_patience_with_a_silent_chute_does_not_run_out_in_a_pause(back_after_s: int) -> None:
+    """Bug 4063. The chute is back just before the pause ends, or just after."""
+    site = FakeSite(robot_config=RobotConfig(eject_patience_s=40.0))
+    site.submit("p")
+    site.run(5)
+    site.crash(EJECT)
+    site.run(20)
+    site.at(site.now + back_after_s, lambda: site.start(EJECT))
+    for is_halted in (True, False):
+        site.vehicles[0].halted = is_halted
+        site.vehicles[0].report()
+        site.run(120)
+    assert (site.outcome("p"), site.rejected) == ("delivered", [])

@@ -4,11 +4,11 @@ import pytest
 
 from skerry.fleet_orders.subjects import FLEET
 from skerry.model.ledger_rows import ServiceMode, ServiceState
-from skerry.model.tasks import ON_THE_BELT, StatusCode
+from skerry.model.tasks import ON_THE_BELT, State, StatusCode
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.scenario import FaultSpec
-from tests.sim.sim_site import HOME, SimSite
-from tests.sim.test_fleet_control import order, orders_of
+from tests.sim.sim_site import EJECT, HOME, SimSite
+from tests.sim.test_fleet_control import IMPATIENT, order, orders_of
 from tests.world.floors import fleet_setup_of
 
 ROWS = ["E.E.E.E.E.E.", *["............"] * 3, "S...........", "............"]
@@ -93,3 +93,50 @@ def test_a_station_that_is_cut_off_neither_undoes_a_resume_nor_gives_an_order(si
     order(site, "pause", "", False, at=STATIONS[1])
     site.run(3)
     assert not site.run(60, lambda: any(are_paused(site)), step_s=0.5)
+
+
+def site_with_a_carrier(inducts):
+    rows = ["E" * inducts + "." * (12 - inducts) + "." * 20, "." * 32, "." * 31 + "S"]
+    settings = ConfigOverrides(induct=IMPATIENT | {"standstill_max_s": 600})
+    site = SimSite(fleet_setup_of(rows, "", [(0, 0)]), settings)
+    site.run(3)
+    site.save("P")
+    assert site.run(30, site.physics.carriers, step_s=0.1)
+    site.run(4)
+    return site
+
+
+def is_delivered(site):
+    site.run(60, lambda: site.has_ended("P"), step_s=5)
+    return site.ask(HOME, "read", HOME, "P").status.state is State.DELIVERED
+
+
+@pytest.mark.parametrize("fault", ["restart", "cut"])
+def test_a_station_that_has_forgotten_or_missed_a_pause_waits_for_a_carrier_that_is_still_paused(fault):
+    """Bug 4204."""
+    site = site_with_a_carrier(6)
+    if fault == "cut":
+        site.simulation.split_wire([HOME], 12)
+    order(site, "pause", "", True, at=STATIONS[1])
+    site.run(8)
+    site.simulation.inject(FaultSpec(kind="mute", for_s=200), [0])
+    order(site, "pause", "", False, at=STATIONS[1])
+    if fault == "restart":
+        site.crash(HOME, for_s=1)
+    site.run(200)
+    assert site.physics.carriers() and is_delivered(site)
+
+
+def test_a_station_that_is_cut_off_from_a_pause_believes_its_carriers_reports():
+    """Bug 4202. Its own side of the wire has its chute, and enough of its mirrors."""
+    site = site_with_a_carrier(12)
+    side = [HOME, *site.simulation.hosts[HOME].node._ledgers.own.peers[:3]]
+    other = next(one for one in range(HOME, HOME + 12) if one not in side)
+    site.simulation.split_wire([*side, EJECT], 210)
+    site.run(1)
+    site.ask(other, "pause", "", True)
+    site.run(200)
+    assert orders_of(site, 0).fleet_is_paused and not orders_of(site, HOME).fleet_is_paused
+    site.run(20)
+    order(site, "pause", "", False, at=other)
+    assert is_delivered(site)

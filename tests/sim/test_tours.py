@@ -6,7 +6,7 @@ import pytest
 
 from skerry.floors.floor import Floor
 from skerry.induct.loading.handover import HandoverControl
-from skerry.model.tasks import State
+from skerry.model.tasks import State, StatusCode
 from skerry.net.dock import LONGEST_DWELL_S
 from skerry.robot.jobs import Purpose
 from skerry_testbed.history import events
@@ -116,6 +116,27 @@ def test_parcels_that_are_all_blocked_take_turns(kind, cleared):
     for chute in (WEST, EAST):
         fault(site, kind, chute, 130 if chute == cleared else None)
     assert site.run(265, site.drops) and site.drops()[0][1] == cleared
+
+
+@pytest.mark.parametrize("kind", ["full", "crash"])
+@pytest.mark.parametrize("positions", [2, 3])
+def test_a_blocked_chute_keeps_no_parcel_aboard_that_has_another(kind, positions):
+    """Bug 4054."""
+    site = Site(positions)
+    site.load(**{barcode: [WEST] for barcode in "xy"[: positions - 1]}, b=[WEST, FAR_EAST])
+    assert [stop.eject for stop in site.status("b").tour] == [WEST] * positions
+    fault(site, kind, WEST)
+    assert site.run(220 if positions == 2 else 290, site.drops) and site.drops() == [("b", FAR_EAST)]
+
+
+def test_a_full_chute_keeps_no_parcel_aboard_that_is_redirected_later():
+    site = Site()
+    site.load(a=[WEST], b=[WEST])
+    fault(site, "full", WEST)
+    site.run(120)
+    for barcode, chute in (("b", EAST), ("a", FAR_WEST)):
+        assert site.ask(HOME, "redirect", barcode, chute).code is StatusCode.OK
+        assert site.run(130, lambda drop=(barcode, chute): drop in site.drops())
 
 
 def test_a_parcel_that_is_sent_on_gets_a_turn_of_its_own_at_the_new_chute():

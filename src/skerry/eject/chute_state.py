@@ -1,5 +1,7 @@
 """Whether this station's chute is full or drained, which is to be *blocked*, and the news of that.
 
+A chute that can't take parcels for any other reason counts as full (`chute_faults.py`).
+
 Each change is sent to every induct station, and is repeated for a few seconds to any that don't answer.
 While the chute is blocked, that is done again every few seconds, for stations that have restarted. Those
 that stop hearing it ask. A chute that is free and quiet sends nothing.
@@ -20,6 +22,7 @@ from math import exp, inf
 from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
+from skerry.eject.chute_faults import ChuteFaults
 from skerry.eject.receipt_store import DRAIN_KEY
 from skerry.floors.layout.capacity import chute_turn_s
 from skerry.model.ledger_rows import ServiceMode, ServiceState
@@ -69,6 +72,7 @@ class ChuteCondition:
         self._service = self._on_disk
         self._is_full = False
         self._fault = ""
+        self.faults = ChuteFaults(context, chute)
         self._is_stored = True
         self._told = False, ServiceState(context.me), True, False
         self._blocked_since = self._tell_at = inf
@@ -105,26 +109,30 @@ class ChuteCondition:
             self._tell_at = min(self._tell_at, now + _REPEAT_S)
 
     def on_unloading(self, now: float) -> None:
+        self.faults.on_gate_in_use(now)
         self._unloaded.count(now)
         if self._load_by(now) >= _BUSY:
             self._tell_at = min(self._tell_at, now + CHUTE_STATE_EVERY_S)
 
     def step(self, now: float) -> float:
         """Reads the sensor, stores a new drain, and sends what is due."""
-        self._is_full, self._fault = self._chute.is_full(), self._chute.fault()
+        faults_due, why, says_full = self.faults.step(now), self.faults.why(now), self._chute.is_full()
+        is_closed = says_full or self._service.service is ServiceMode.DRAINED
+        self._is_full = says_full or bool(why and not is_closed)
+        self._fault = self._chute.fault() or ("" if is_closed else why)  # a full chute's gate may be shut
         self._chute.bar(self.is_blocked)
-        self._blocked_since = min(self._blocked_since, now) if self.is_blocked else inf
+        self._blocked_since = min(self._blocked_since, now) if is_closed else inf
         if self._service != self._on_disk or not self._is_stored:
             self._is_stored = self._store() and not self._chute.may_yet_begin()
         if (news := (self._is_full, self._service, self._is_stored, bool(self._fault))) != self._told:
             self._told = news
             self._tell_all(now, wants_answer=True)
             drained = self._service.service is ServiceMode.DRAINED
-            self._context.recorder.event("chute_state", full=self._is_full, drained=drained)
+            self._context.recorder.event("chute_state", full=self._is_full, drained=drained, why=self._fault)
         if now >= self._tell_at:
             self._tell_all(now, wants_answer=self.is_blocked)
         store_at = inf if self._is_stored else now + _STORE_AGAIN_S
-        return min(self._tell_at, self._repeat(now), store_at, self._ask_drain(now))
+        return min(self._tell_at, self._repeat(now), store_at, self._ask_drain(now), faults_due)
 
     def _ask_drain(self, now: float) -> float:
         if self.knows_drain:
@@ -172,7 +180,8 @@ class ChuteCondition:
 
     def state(self, now: float) -> ChuteState:
         self._number += 1
-        blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), CHUTE_LOAD_MAX)
+        blocked_s = max(now - self._blocked_since, self.faults.lasted_s(now))
+        load = min(self._load_by(now), CHUTE_LOAD_MAX)
         return ChuteState(
             self._number, self._is_full, self._service, self._is_stored, blocked_s, load, self._fault
         )

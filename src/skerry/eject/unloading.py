@@ -56,6 +56,7 @@ class _Doubt:
     usual_until: float  # a drop that goes well is over by then
     needs_the_sensor: bool  # its vehicle's word does not count
     told: bool = False  # the ledger has heard of the doubt, and ends the task
+    has_failed: bool = False  # its vehicle has given the drop up
 
     def may_be_tried(self, now: float) -> bool:
         """Its vehicle may still be in the berth."""
@@ -107,7 +108,9 @@ class Unloading:
         if self._closed_at < inf:
             return
         if visit := self._arrived(robot, arrived.label, arrived.token, now):
-            visit.echoed |= arrived.visit == visit.number
+            if arrived.visit == visit.number:
+                visit.echoed = True
+                self._condition.faults.on_answered(now)
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
             if ParcelEvidence.MISTAKEN in arrived.evidence & ~visit.evidence and visit.backoff.tries:
                 self._ask_anew(visit, now)  # the ledger has to hear of that
@@ -166,6 +169,8 @@ class Unloading:
             self._recorder.count("label_not_in_plan")
         elif label.eject != self._context.me:
             self._turn_away(robot, label, "stray_parcel", now)
+        elif self._condition.faults.is_hopeless(label):
+            self._turn_away(robot, label, "drops_failed", now)
         elif not self._receipts[label].is_taken_for(robot):
             visit = self.visits.get(robot)
             if visit and visit.label == label and now < visit.heard_at + PRESENT_S:
@@ -340,6 +345,9 @@ class Unloading:
             if (result := self._chute.result(label.task)) in (Transfer.CALLED_OFF, Transfer.DENIED):
                 self._call_off(label, now, is_denied=result is Transfer.DENIED)
                 continue
+            if result is Transfer.FAILED and not doubt.has_failed:
+                doubt.has_failed, wake = True, now
+                self._condition.faults.on_drop_failed(doubt.robot, label, now)
             if result is not Transfer.MOVED:
                 if doubt.may_be_tried(now):
                     self._berth_queue.heard(now)
@@ -347,6 +355,7 @@ class Unloading:
                 wake = min(wake, max(now + gap_s, self._chute.quiet_until()))
                 continue
             del self.doubts[label]
+            self._condition.faults.on_dropped()
             at, evidence = self._context.wall(), self._chute.evidence(label.task)
             self._receipts.take(
                 label, doubt.robot, now, taken_at=at, request=self.requests, evidence=evidence

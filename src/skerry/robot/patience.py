@@ -17,7 +17,12 @@ def patience_s(session: DockSession, setting_s: float) -> float:
 def gives_up(
     context: NodeContext, session: DockSession, state: VehicleState, setting_s: float, in_line_s: float
 ) -> bool:
-    """One that keeps the berth counts all its time in the line, or those behind it would run flat."""
+    """One that keeps the berth counts all its time in the line, or those behind it would run flat.
+
+    One that is halted can't use the reject lane, so it goes on greeting the station, which may come back.
+    """
+    if state.halted:
+        return False
     limit_s = patience_s(session, setting_s)
     has_waited = in_line_s >= limit_s and (
         spare_charge.must_stand(context, state) or cannot_step_aside(context.floor, state)

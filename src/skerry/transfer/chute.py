@@ -183,7 +183,9 @@ class InterlockedChute:
             self._rest_if_needed(task)
         if result is not Transfer.IN_DOUBT or self._will_never_pass(task):
             self._settle(task)
-        return result
+        order = self._end.orders.get(task)
+        has_failed = order is not None and order.has_failed and order.state is OrderState.LAPSED
+        return Transfer.FAILED if has_failed and result is Transfer.IN_DOUBT else result
 
     def _keep_watching(self, task: str) -> None:
         """A counter credits a parcel only while its drop is due, and a drop may stand still for any time."""

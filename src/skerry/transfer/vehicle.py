@@ -76,6 +76,7 @@ class ChassisVehicle:
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._unshown_s = 0.0  # and has then waited for a sensor that may lag
+        self._failed_at: str | None = None  # the station of its last drop, if that was given up
         self._goal: Cell | None = None
         self._route: VehicleRoute = ()  # to the goal, if the robot has chosen one
         self._reported: tuple[object, ...] = ()
@@ -343,11 +344,16 @@ class ChassisVehicle:
         else:
             self._distrust(replace(pose, fumbled_lift=pick.id), only_the_lift=True)
 
-    def _give_up(self, lift: Lift) -> None:
+    def _give_up(self, lift: Lift, *, is_aboard: bool = False) -> None:
+        """A drop that has left its parcel aboard is laid to the chute, unless the last failed elsewhere."""
         if lift.action == "pick":
             self.end.jammed, self.end.picks_no_more = False, True
         else:
             self.end.given_up_drop = lift.id
+        if lift.delivers and is_aboard and self._failed_at in (None, lift.station):
+            self.end.jammed, self._failed_at = False, lift.station
+            self._context.recorder.event("drop_failed", task=lift.task, at=lift.station)
+            return
         remedy = (
             f"mend the lift{', or give it a box to drop' * (lift.station == 'reject')}, and restart the robot"
         )
@@ -409,7 +415,7 @@ class ChassisVehicle:
             self._lifting_s += gap_s
             end.jammed = self._lifting_s > patience_s and (sensor.loaded != picks or rejects)
             if pose.done and end.jammed:  # it has come to rest
-                self._give_up(lift)
+                self._give_up(lift, is_aboard=bool(sensor.loaded))
                 self._file.note(deck_checks.undone(deck, lift, pose))
 
     def _end_well(self, lift: Lift, pose: Pose) -> None:
@@ -423,6 +429,7 @@ class ChassisVehicle:
             end.fumbles.clear()
         else:
             label, dropped = None if is_shown else UNKNOWN_PARCEL, position.label
+            self._failed_at = None
         ended = replace(position, label=label, load_id=sensor.load_id, has_vanished=not is_shown)
         ended = replace(ended, was_shown=position.was_shown or bool(sensor.loaded))
         self._file.note(replace(deck.with_position(lift.position, ended), lift=None, dropped=dropped))

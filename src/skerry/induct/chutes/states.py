@@ -31,6 +31,7 @@ from skerry.net.wire.messages import (
     ChuteState,
     Inquiry,
     RelayQuestion,
+    Suspect,
     Wire,
     chutes_a_read,
 )
@@ -174,6 +175,11 @@ class ChuteStates:
             self._silent ^= {chute}
             self.revision += 1
 
+    def tell_of_complaint(self, chute: NodeId) -> None:
+        """A carrier has just found it silent. If it hears of that, only its dock link may have failed."""
+        if self._context.floor.has(chute):
+            self._wire.send(chute, Suspect(chute))
+
     def forget_silences(self) -> None:
         for chute in self._silent:
             self._latest.pop(chute, None)
@@ -226,6 +232,9 @@ class ChuteStates:
 
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
+
+    def has_a_fault(self, chute: NodeId) -> bool:
+        return chute in self._heard and bool(self._heard[chute].state.fault)
 
     def says_blocked(self, chute: NodeId) -> bool:
         """By its own word, said lately. So it is running, and will be emptied or go out of service."""

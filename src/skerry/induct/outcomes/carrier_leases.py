@@ -4,7 +4,7 @@ A carrier's *lease* lasts for the drive to its chute, for a trip from there to a
 The sequencer does not work out why a robot is late. It goes by what it hears, and what it could have heard:
 
     any station hears the carrier with its parcel, which is a *sighting*    the lease begins anew from there
-    the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
+    the carrier reports by radio that it is on its way, or is paused        it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
     an operator has paused the fleet, or a place that may stop the carrier  at least as long, once that ends

@@ -17,6 +17,9 @@ _ASK_EVERY_S = 10.0
 
 
 def is_on_its_way(report: RobotReport) -> bool:
+    """A station that is cut off from those that have saved a pause learns of that only from such reports."""
+    if report.shown_activity is Activity.PAUSED:
+        return True
     is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
     can_drive = report.fault in (None, VehicleFault.BLOCKED)
     return is_busy and can_drive and report.activity is not Activity.FLAT

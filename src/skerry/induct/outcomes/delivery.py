@@ -168,6 +168,8 @@ class Delivery:
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
+        if row.deliverable and request.bound_for in request.avoid and request.bound_for in row.chutes:
+            self._chutes.tell_of_complaint(request.bound_for)
         if row.deliverable and ParcelEvidence.MISTAKEN in request.evidence:
             yield from self._send_on(incarnation, request, row, None)
             return
