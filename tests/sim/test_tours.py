@@ -126,7 +126,7 @@ def test_a_blocked_chute_keeps_no_parcel_aboard_that_has_another(kind, positions
     site.load(**{barcode: [WEST] for barcode in "xy"[: positions - 1]}, b=[WEST, FAR_EAST])
     assert [stop.eject for stop in site.status("b").tour] == [WEST] * positions
     fault(site, kind, WEST)
-    assert site.run(220 if positions == 2 else 290, site.drops) and site.drops() == [("b", FAR_EAST)]
+    assert site.run(220, site.drops) and site.drops() == [("b", FAR_EAST)]
 
 
 def test_a_full_chute_keeps_no_parcel_aboard_that_is_redirected_later():

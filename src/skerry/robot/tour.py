@@ -96,7 +96,8 @@ class Tour:
             self._reorder(state)
         elif first is self._followed and self._turn_is_over(state, session, now):
             self._context.recorder.count("robot_put_a_parcel_off")
-            blocked = [*(course for course in self._courses[1:] if course.chute == first.chute), first]
+            alike = (course for course in self._courses[1:] if course.chute == first.chute)
+            blocked = [*sorted(alike, key=self._may_be_sent_on, reverse=True), first]
             self._put_off = [course for course in self._put_off if course not in blocked] + blocked
             self._reorder(state)
         if (first := self._courses[0]) is self._followed:
@@ -108,6 +109,10 @@ class Tour:
         asks_here = state.dropped is not None and (first in self._put_off or may_be_stale)
         first.on_taken_up(state, now, asks_here=asks_here)
         return True
+
+    def _may_be_sent_on(self, course: Course) -> bool:
+        """It has other chutes, and has yet to be tried."""
+        return course not in self._put_off and self._store.has_other_chutes(course.label.task)
 
     def _begin_a_turn(self) -> None:
         self._followed, self._turn_began_at, self._came_at = self.course, inf, inf

@@ -8,6 +8,7 @@ The sequencer does not work out why a robot is late. It goes by what it hears, a
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
     an operator has paused the fleet, or a place that may stop the carrier  at least as long, once that ends
+    a pause has ended that the sequencer did not see in force               likewise, wherever that was
     a *companion*, which is another parcel aboard, is seen or delivered     the lease begins anew from there
     the carrier may still be busy with a companion                          the lease does not run out
 
@@ -25,6 +26,7 @@ from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor
+from skerry.induct.outcomes.missed_pauses import MissedPauses
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
@@ -57,6 +59,7 @@ class CarrierLeases:
         self._dead_ends = dead_ends
         self._last_floor = context.floor
         self._pauses = PauseReach(context)
+        self._missed_pauses = MissedPauses()
         self.trips = TripAllowances(context, ledger, config)
         self.timers: dict[str, CarrierTimer] = {}
 
@@ -204,9 +207,12 @@ class CarrierLeases:
         orders = self._context.orders
         return orders.fleet_is_paused or (orders.has_a_pause and now < timer.paused_until)
 
+    def _is_on_a_robot(self, row: Row) -> bool:
+        return row.picked and not (row.rejected or self.trips.has_lost_its_carrier(row))
+
     def _may_be_stopped(self, row: Row, timer: CarrierTimer) -> bool:
         """By a pause that is in force. One that has left its planned way, or may have, can be anywhere."""
-        if not row.picked or row.rejected or self.trips.has_lost_its_carrier(row):
+        if not self._is_on_a_robot(row):
             return False
         companions = self._companions.of(row)
         has_turned_off = any(
@@ -233,6 +239,10 @@ class CarrierLeases:
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""
+        if self._missed_pauses.has_missed_one(search.orders.place_states()):
+            for task, timer in self.timers.items():
+                if (row := self._ledger.rows.get(task)) and self._is_on_a_robot(row):
+                    self._hold(timer, row, now)
         for task, timer in self.timers.items():
             is_due = timer.reported_until > -inf or now >= timer.lease_ends_at - _LOOK_AHEAD_S
             if now < timer.overdue_at or not is_due or (timer.ignores_reports and now >= timer.paused_until):

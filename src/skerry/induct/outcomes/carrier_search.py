@@ -6,6 +6,7 @@ radio and may be forged. So they only put a void off, by `InductConfig.standstil
 
 from math import inf
 
+from skerry.fleet_orders.station import StationOrders
 from skerry.induct.fleet_sightings import Telemetry
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -26,7 +27,9 @@ def is_on_its_way(report: RobotReport) -> bool:
 
 
 class CarrierSearch:
-    def __init__(self, context: NodeContext, wire: Wire, telemetry: Telemetry) -> None:
+    def __init__(self, context: NodeContext, wire: Wire, telemetry: Telemetry, orders: StationOrders) -> None:
+        self.orders = orders
+        """A pause may explain why a carrier is not found."""
         self._context = context
         self._wire = wire
         self._telemetry = telemetry
