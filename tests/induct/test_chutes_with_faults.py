@@ -126,6 +126,16 @@ def test_a_blocked_mouth_takes_no_robot_out_of_service_and_is_tried_again(monkey
     assert site.follow("P", "Q", for_s=330) == ["delivered"] * 2
 
 
+def test_a_mouth_that_stays_blocked_frees_its_robots_in_the_end(monkeypatch):
+    site = site_where_drops_fail(monkeypatch, lambda robot, station: station == name_of(EJECT))
+    site.submit("P")
+    site.submit("Q")
+    site.submit("R", EJECT + 1)
+    site.run(1000, until=lambda: site.places["R"] == name_of(EJECT + 1))
+    assert [site.places[one] for one in "PQR"] == ["reject", "reject", name_of(EJECT + 1)]
+    assert robots_faults(site) == [None, None]
+
+
 def test_a_parcel_whose_drop_has_failed_goes_to_its_other_chute(monkeypatch):
     site = site_where_drops_fail(monkeypatch, lambda robot, station: station == name_of(EJECT), robots=1)
     site.submit("P", ejects=(EJECT, EJECT + 1))
