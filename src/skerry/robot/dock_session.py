@@ -30,12 +30,16 @@ class DockSession:
         self._assumed_s = 0.0  # the part of that which it spent in the line, where it could hear nothing
         self.silent_in_turn_s = 0.0  # the part since it last got the berth
 
-    def spoke(self, now: float) -> None:
-        """The first repeats come quickly, as a lost greeting would leave the dock idle."""
+    def spoke(self, now: float, *, is_halted: bool = False) -> None:
+        """The first repeats come quickly, as a lost greeting would leave the dock idle.
+
+        A station may be switched off during a pause, so a halted robot counts no silence.
+        """
         gap_s = self._backoff.count_try()
         self.due = now + gap_s
-        self.silent_s += gap_s
-        self.silent_in_turn_s += gap_s
+        if not is_halted:
+            self.silent_s += gap_s
+            self.silent_in_turn_s += gap_s
 
     def hurry(self, now: float) -> None:
         """A packet has come that was no answer, such as a challenge. A handshake takes six packets in a row,
