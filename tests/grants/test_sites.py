@@ -1,19 +1,22 @@
 """Grants on whole simulated sites, while stations and robots fail."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.grants.frames import NO_DIGEST
-from skerry.grants.messages import Ask, Call, Done, Grant, Report
+from skerry.grants.messages import Ask, Call, Done, Grant, Report, ThisPlan
 from skerry.grants.roll import LISTED_S
 from skerry.model.node_names import Kind
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
+from skerry_testbed.world.scenario_site import ScenarioSite
 from tests.grants.site_of_crossings import SiteOfCrossings
 from tests.world.floors import fleet_setup_of
 
@@ -55,6 +58,16 @@ def test_a_vehicle_that_stands_behind_a_dead_one_answers_a_roll_call():
     assert pilot._base.holder.delays_a_call and site.run(2.5, lambda: not pilot._base.holder.delays_a_call)
 
 
+def test_a_station_repeats_its_confirmation_of_a_robots_plan_and_no_other_answer(monkeypatch):
+    site, sent = SiteOfCrossings(), []
+    relay = site.node(CALLER).traffic._relay
+    monkeypatch.setattr(relay, "_radio", SimpleNamespace(mtu=1200, send=sent.append))
+    for answer, frames in (ThisPlan(1, b"plan"), 3), (Grant(0, 1, 2), 4):
+        relay.tell([(0, answer)], 0.0)
+        relay.speak(0.0)
+        assert len(sent) == frames
+
+
 def test_an_eject_stations_radio_joins_no_groups():
     rows = ["." * 29, "..E...........S...........E..", *["." * 29] * 3]
     toml = "fleet.robots = 1\nradio = { fade_share = 0, eject_radios = true }\n[traffic]\n[scanner]"
@@ -67,11 +80,23 @@ def test_an_eject_stations_radio_joins_no_groups():
     assert nodes.tolist() == list(setup.grouped) and groups[0] == groups[1] != groups[2]
 
 
-def test_a_new_site_grants_although_robots_are_mute_or_off_from_the_start():
+def test_a_new_site_names_a_robot_that_is_off_from_the_start_and_grants_once_that_is_marked():
+    """Its stations can't tell it from one that holds a grant from before they all lost their disks."""
+    site = SiteOfCrossings()
+    site.suffer("crash", [2])
+    assert site.run(45, lambda: site.node(CALLER).traffic.awaited_robots()) and not site.ordered
+    site.run(2)
+    assert site.node(CALLER).traffic.awaited_robots() == {2: sorted(site.terms.cells_of)}
+    first = site.simulation.fleet.site.plan
+    publish(site, first, with_settings(first, switched_off=("robot-2",)))
+    assert site.grants_again(15)
+
+
+@full
+def test_robots_that_are_mute_from_the_start_answer_the_fleets_call_at_docks():
     site = SiteOfCrossings()
     site.suffer("mute", [0, 1])
-    site.suffer("crash", [2])
-    assert site.grants_again(15)
+    assert site.grants_again(240)
 
 
 @pytest.mark.parametrize("disk", ["empty", pytest.param("kept", marks=full), pytest.param("old", marks=full)])
@@ -100,10 +125,31 @@ def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
     assert site.grants_again() and site.contacts() == 0
 
 
-def test_an_owner_calls_the_holders_that_it_hears_if_every_station_has_lost_its_disk():
+@pytest.mark.parametrize("level", [2, pytest.param(1, marks=full)])
+def test_no_owner_grants_while_a_holder_is_silent_though_every_station_has_lost_its_disk(level, monkeypatch):
+    sign = ScenarioSite.sign
+    monkeypatch.setattr(
+        ScenarioSite, "sign", lambda site, plan: sign(site, replace(plan, protocol_level=level))
+    )
     site = SiteOfCrossings()
     robot, owner = site.await_a_holder()
+    assert site.simulation.fleet.site.plan.plan.protocol_level == level
+    site.suffer("pause", [robot], 20)
     site.suffer("crash", site.setup.stations, 0.2, disk="empty")
+    site.run(1)
+    assert not site.run(18, lambda: site.owner(owner))
+    assert site.grants_again() and site.contacts() == 0
+
+
+def test_an_owner_calls_the_holders_that_it_hears_if_every_station_comes_back_on_a_snapshot():
+    site = SiteOfCrossings()
+    assert site.run(20, site.all_grant)
+    robot, owner = site.await_a_holder()
+    site.suffer("crash", site.setup.stations, 0.2)
+    site.run(0.1)
+    for station in site.terms.keepers:  # as it was before the first grant
+        disk = site.simulation.fleet.deployment._processes[station].assembly.disk
+        disk.commit({key: msgpack.encode(()) for key in disk.load() if key.startswith("traffic/")})
     assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
     assert robot in site.owner(owner).roll_call.missing and site.run(30, site.all_grant)
 
@@ -196,6 +242,19 @@ def test_a_plans_roll_call_begins_only_once_every_induct_station_has_the_plan():
     site.run(14)
     assert site.node(CALLER).traffic.plan_waits_for() == {last}
     assert site.run(60, lambda: not site.node(CALLER).traffic.plan_waits_for())
+
+
+def test_a_crawl_waits_for_no_retired_station_even_if_that_is_the_first():
+    site = SiteOfCrossings()
+    first, (retired, caller, *others) = site.simulation.fleet.site.plan, site.setup.inducts
+    site.run(3)
+    site.suffer("crash", [retired])
+    publish(site, first, crawls=True)
+    site.run(5)
+    assert site.node(caller).traffic.plan_waits_for() is None
+    for station in caller, *others:
+        site.node(station)._registry.retired.add(retired)
+    assert site.run(30, lambda: site.node(caller).traffic.plan_waits_for() == set())
 
 
 @full
