@@ -18,6 +18,7 @@ from math import inf
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Chute, Label, NodeContext
 from skerry.model.telemetry import EJECT_STATUS_EVERY_S
+from skerry.net.wire.messages import DOCK_UNHEARD
 
 _SHUT_S = 20.0  # a slow gate opens sooner
 _LOOK_S = 1.0
@@ -31,7 +32,7 @@ _PARCELS_KEPT = 16
 
 _SHUT = "its gate is not clear, so no unloading can begin. Look for a jam, an open guard or a stalled vehicle"
 _DROPS_FAIL = "drops fail there. Clear its mouth. It is tried again within 5 minutes"
-_UNHEARD = "robots get no answer at its dock. Mend its dock link. It is tried again within 5 minutes"
+_UNHEARD = f"{DOCK_UNHEARD}. Mend its dock link. It is tried again within 5 minutes"
 
 
 @dataclass(slots=True)

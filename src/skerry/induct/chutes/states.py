@@ -233,8 +233,8 @@ class ChuteStates:
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
-    def has_a_fault(self, chute: NodeId) -> bool:
-        return chute in self._heard and bool(self._heard[chute].state.fault)
+    def fault_of(self, chute: NodeId) -> str:
+        return self._heard[chute].state.fault if chute in self._heard else ""
 
     def says_blocked(self, chute: NodeId) -> bool:
         """By its own word, said lately. So it is running, and will be emptied or go out of service."""
@@ -274,7 +274,7 @@ class ChuteStates:
             pending=self.is_pending(chute),
             blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
             out_of_service=self.is_out_of_service(chute),
-            fault=heard.state.fault if heard else "",
+            fault=self.fault_of(chute),
             age_s=now - heard.at if heard else 0.0,
         )
 

@@ -6,6 +6,7 @@ from skerry.induct.outcomes.eject_monitor import EjectMonitor
 from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
+from skerry.net.wire.messages import DOCK_UNHEARD
 
 _LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
 _WATCHED_S = 24.0  # even a long-silent station is watched closely for this long before a task is ended
@@ -31,7 +32,9 @@ class DeadEnds:
         return is_proven and monitor.watched_s(chute) >= _WATCHED_S
 
     def has_to_wait(self, row: Row) -> bool:
-        """Its chute is full or drained, and no other can take it."""
+        """Its chute is full or drained, and no other can take it. A dead dock link excuses no wait."""
+        if self._chutes.fault_of(row.eject).startswith(DOCK_UNHEARD):
+            return False
         is_blocked = self._chutes.is_blocked(row.eject) and not self._monitor.is_silent(row.eject)
         return is_blocked and not row.proposed and all(map(self.is_closed, row.holders or row.chutes))
 
