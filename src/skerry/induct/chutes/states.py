@@ -31,6 +31,7 @@ from skerry.net.wire.messages import (
     ChuteState,
     Inquiry,
     RelayQuestion,
+    Suspect,
     Wire,
     chutes_a_read,
 )
@@ -174,6 +175,11 @@ class ChuteStates:
             self._silent ^= {chute}
             self.revision += 1
 
+    def tell_of_complaint(self, chute: NodeId) -> None:
+        """A carrier has just found it silent. If it hears of that, only its dock link may have failed."""
+        if self._context.floor.has(chute):
+            self._wire.send(chute, Suspect(chute))
+
     def forget_silences(self) -> None:
         for chute in self._silent:
             self._latest.pop(chute, None)
@@ -227,6 +233,9 @@ class ChuteStates:
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
+    def fault_of(self, chute: NodeId) -> str:
+        return self._heard[chute].state.fault if chute in self._heard else ""
+
     def says_blocked(self, chute: NodeId) -> bool:
         """By its own word, said lately. So it is running, and will be emptied or go out of service."""
         return chute in self._late_at and self._heard[chute].state.is_blocked
@@ -265,7 +274,7 @@ class ChuteStates:
             pending=self.is_pending(chute),
             blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
             out_of_service=self.is_out_of_service(chute),
-            fault=heard.state.fault if heard else "",
+            fault=self.fault_of(chute),
             age_s=now - heard.at if heard else 0.0,
         )
 

@@ -6,6 +6,7 @@ radio and may be forged. So they only put a void off, by `InductConfig.standstil
 
 from math import inf
 
+from skerry.fleet_orders.station import StationOrders
 from skerry.induct.fleet_sightings import Telemetry
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -17,13 +18,18 @@ _ASK_EVERY_S = 10.0
 
 
 def is_on_its_way(report: RobotReport) -> bool:
+    """A station that is cut off from those that have saved a pause learns of that only from such reports."""
+    if report.shown_activity is Activity.PAUSED:
+        return True
     is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
     can_drive = report.fault in (None, VehicleFault.BLOCKED)
     return is_busy and can_drive and report.activity is not Activity.FLAT
 
 
 class CarrierSearch:
-    def __init__(self, context: NodeContext, wire: Wire, telemetry: Telemetry) -> None:
+    def __init__(self, context: NodeContext, wire: Wire, telemetry: Telemetry, orders: StationOrders) -> None:
+        self.orders = orders
+        """A pause may explain why a carrier is not found."""
         self._context = context
         self._wire = wire
         self._telemetry = telemetry
