@@ -294,6 +294,20 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [3100](3100-a-manual-by-the-readers-job.md) A manual by the reader's job.
 - [3400](3400-a-short-make-test-and-a-shorter-ci.md) A short `make test`, and a shorter CI.
 
+**Mending what testers found in 0.5.0**
+- [4300](4300-a-delivery-needs-a-sound-history.md) A delivery needs a sound history.
+- [4301](4301-identity-is-declared.md) A parcel's identity is declared.
+- [4302](4302-mishaps-on-the-fuzzers-decks.md) Mishaps on the fuzzer's decks.
+- [4320](4320-what-a-stand-needs.md) What a stand needs.
+- [4342](4342-an-empty-disk-proves-nothing.md) An empty disk proves nothing.
+- [4360](4360-turns-and-creeps-for-any-body.md) Turns and creeps for any body that the manual allows.
+- [4380](4380-safe-defaults.md) Safe defaults.
+- [4381](4381-revocations-only-grow.md) Revocations only grow.
+- [4400](4400-scarce-processors-in-the-simulator.md) Scarce processors in the simulator.
+- [4410](4410-one-place-holds-messages-against-the-factsheet.md) One place holds each message against the factsheet.
+- [4430](4430-one-call-of-the-fleet.md) One call of the fleet, when the rolls are lost.
+- [4450](4450-one-rule-for-a-blocked-chute.md) One rule for a chute that can't take parcels.
+
 **The rules in full, which the manual only sums up**
 - [3101](3101-the-ledger-in-full.md) The ledger in full.
 - [3102](3102-every-bound.md) Every bound.
