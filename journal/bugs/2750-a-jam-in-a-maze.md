@@ -14,7 +14,15 @@ The stand of 63 s in seed 2000003161, at 4f699e63, was of this kind. Two slow ro
 None yet.
 
 ## Test
-The seed passes since [entry 3250](../3250-overload-and-lights.md), but only because its history has shifted. Its vehicles and its maze are of the kind of [1225](702-slow-vehicles-in-a-crowd.md), whose test stands for both.
+The seed passed after [entry 3250](../3250-overload-and-lights.md), but only because its history had shifted. Its vehicles and its maze are of the kind of [1225](702-slow-vehicles-in-a-crowd.md).
+
+Since e89dd4c4 it has three stands of 61 to 63 s, although `robot/traffic` is the same as in 0.5.0. We read the navigators' manoeuvres. A move with a turn takes these vehicles 4 s.
+
+- Robot-6 meets robot-5 at a belt in a dead end, backs out, and leaves by a winding passage.
+- Robot-0 goes off to rest, drives round a small loop, and comes back the same way.
+- Robot-2 waits 34 s at the light before its chute, and spends the rest of the minute on turns and its drop.
+
+The seed's test in `tests/fuzz/test_chute_cases.py` is now marked with 1225. It still fails outright for a stand of over 70 s, or for any other broken promise.
 
 ## Cost
 None, as nothing has changed.

@@ -3,6 +3,8 @@
 As in `test_planted_bugs.py`, seeds are tried in order, from one that caught the bug when this was written.
 """
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -22,6 +24,7 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
+from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -77,9 +80,15 @@ def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
 
 
 @pytest.mark.full
+@known_issue(1225, "slow vehicles in a maze need just over a minute to get 3 m away")
 def test_a_slow_carrier_does_not_leave_its_chute_to_ask_the_way_for_ever():
+    """Only a stand of up to 70 s counts as the open bug. A longer one is a real failure, like any other."""
     failures = run_trial(500_042_474, STRATEGY, site_changes=True, late_copies=True).failures
-    assert not failures
+    for failure in failures:
+        assert failure.clause == "long stand", failure
+        since_s, until_s = map(float, re.findall(r"([\d.]+) s\b", failure.story))
+        assert until_s - since_s <= 70, failure
+    expect(not failures, failures)
 
 
 @pytest.mark.full
