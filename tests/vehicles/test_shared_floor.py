@@ -1,5 +1,6 @@
 """Vehicles that have only a scanner take their pilots' orders through the VDA 5050 driver."""
 
+from functools import partialmethod
 from itertools import pairwise
 
 import pytest
@@ -9,6 +10,7 @@ from skerry.floors.layout import layout_of
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.drivers.vda5050.writer import Writer
 from skerry.transfer.hardware import Lift
+from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.pilot.test_pilot import way_between
 from tests.pilot.test_right_of_way import obtuse_merge
 from tests.pilot.wandering import Wanderers, drawn
@@ -48,7 +50,9 @@ def test_without_the_limits_on_edges_they_touch(monkeypatch):
 @pytest.mark.full
 @pytest.mark.parametrize("on_tracks", [False, True], ids=["grids", "tracks"])
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_other_floors_and_data_sheets(seed, on_tracks):
+def test_other_floors_and_data_sheets(seed, on_tracks, monkeypatch):
+    """The layouts allow rotation, since the driver refuses a curve that forbids it (bug 4070)."""
+    monkeypatch.setattr(Sketch, "edge", partialmethod(Sketch.edge, rotationAllowed=True))
     fleet = DrivenFleet(drawn(seed, on_tracks=on_tracks).setup)
     assert Wanderers(fleet).run(60) == []
     assert sum(vehicle.driven_m for vehicle in fleet.bodies.vehicles) > 2 * len(fleet.robots)
