@@ -38,3 +38,8 @@ The rules that this entry describes have been replaced, and the bug is still ope
 In season.toml with two load positions (seed 102), an empty robot circled for 63 s in a crowd of spare robots at a full line, beside one that had crashed. It is listed under 1225 for its length and its crowd, and was not traced further.
 
 Seed 32,370,003 has a stand of 62 s, in which a slow vehicle drives twice round one small loop. After [entry 3250](../3250-overload-and-lights.md), the floors of 1225 pass their first three runs by chance, and one fails in 4 runs of 12. So the test now makes five.
+
+## A trip of 20 minutes
+In seed 30,800,342, 24 slow vehicles share a floor whose arrows all lead into one row. One carrier is turned away there again and again, and delivers at 1,223 s, while the trial usually ends at 930 s. The history is that of 0.5.0 until 67 s, and `robot/traffic` has not changed.
+
+We shifted the robots' random numbers at 60 s, in twelve ways. Both 0.5.0 and dbba586e then left a task open at the usual end in 2 runs of 12. So the seed had passed by chance. Its test in `tests/traffic/test_fuzzed_floors.py` is now marked. It runs on until every task has ended, and fails outright for anything but a long stand.
