@@ -39,6 +39,6 @@ def test_seeds_that_have_failed(seed):
 
 @pytest.mark.full
 def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
-    numbers = (*range(41), 51, 56, 57, 66, 68, 70, 119, 121, 123, 197, 217, 272, 299)
+    numbers = (*range(41), 51, 56, 57, 66, 68, 70, 119, 121, 123, 197, 217, 272, 299, 328)
     tally = tally_of([FIRST_SEED + number for number in numbers], jobs=4)
     assert not [path for path in RARE_PATHS if not tally.reached[path]]
