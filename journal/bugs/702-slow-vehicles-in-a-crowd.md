@@ -43,3 +43,8 @@ Seed 32,370,003 has a stand of 62 s, in which a slow vehicle drives twice round 
 In seed 30,800,342, 24 slow vehicles share a floor whose arrows all lead into one row. One carrier is turned away there again and again, and delivers at 1,223 s, while the trial usually ends at 930 s. The history is that of 0.5.0 until 67 s, and `robot/traffic` has not changed.
 
 We shifted the robots' random numbers at 60 s, in twelve ways. Both 0.5.0 and dbba586e then left a task open at the usual end in 2 runs of 12. So the seed had passed by chance. Its test in `tests/traffic/test_fuzzed_floors.py` is now marked. It runs on until every task has ended, and fails outright for anything but a long stand.
+
+## Seed 30,000,230 fails again
+At dbba586e it has four stands of 64 to 101 s. The robots are in the ring of six cells in which a belt's way out crosses its way in. Its test is marked again, as it was in 6653487b.
+
+With navigators alone, five runs on that floor have the same longest stands as with 0.5.0. With shifted random numbers, the whole seed jams in 2 runs of 35, and with 0.5.0 in none of 35. Those runs are too few to tell the two apart.
