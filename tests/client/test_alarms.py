@@ -150,12 +150,13 @@ def test_a_few_robots_far_apart_have_an_alarm_each(fault):
     assert [node for node, _ in alarms([], robots)] == ["robot-0", "robot-10", "robot-20"]
 
 
-def test_a_vehicle_that_ignores_theta_is_named_and_that_hides_no_emergency_stop():
+def test_a_vehicle_that_ignores_theta_is_named_though_its_robot_has_halted_it():
+    """Its robot halts it, which reads as an emergency stop. Nobody could release that."""
     stiff = {"fault": VehicleFault.IGNORES_TURNS}
     problems = problems_of([], [robot(0, **stiff), robot(9, **stiff, **ESTOPPED)], [])
     assert {one.node: one.kind for one in problems} == {
         "robot-0": Trouble.VEHICLE_FAULT,
-        "robot-9": Trouble.ROBOT_ESTOPPED,
+        "robot-9": Trouble.VEHICLE_FAULT,
     }
 
 

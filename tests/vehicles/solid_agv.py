@@ -62,12 +62,14 @@ class SolidAgv(Agv):
     def tick(self, now):
         said = self.bodies.vehicle(self.number, now).progress()
         self.at, self.theta, self.blocked = complex(said.x_m, said.y_m), said.heading_rad, said.field_violated
+        has_ended_a_part = False  # of a turn, after which its body stops and checks its circle
         if said.order == self.body_order:
             while self.nodes and not self.lift and self.nodes[0]["sequenceId"] <= 2 * said.passed:
+                has_ended_a_part = all("theta" in node["nodePosition"] for node in self.nodes[:2])
                 self.pass_node(self.nodes.pop(0))
             while self.cancels:
                 self.cancels.pop()["actionStatus"] = "FINISHED"
-        self.theta, self.driving = said.heading_rad, said.driving
+        self.theta, self.driving = said.heading_rad, said.driving and not has_ended_a_part
         super().tick(now)
 
     def drive(self, gap_s):

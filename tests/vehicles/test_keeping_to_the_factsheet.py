@@ -95,8 +95,9 @@ def corners(ahead_m):
     return [{"x": x, "y": y} for x in (ahead_m, -0.1) for y in (0.3, -0.3)]
 
 
-def outline(name, ahead_m):
-    return {"agvGeometry": {"envelopes2d": [{"set": name, "polygonPoints": corners(ahead_m)}]}}
+def outline(name, ahead_m, description=""):
+    envelope = {"set": name, "description": description, "polygonPoints": corners(ahead_m)}
+    return {"agvGeometry": {"envelopes2d": [envelope]}}
 
 
 def loads(*sets):
@@ -119,6 +120,9 @@ def alone_with(sheet):
     ("sheet", "words"),
     [
         (outline("body", 0.6), "'body' measures 1.2 m"),
+        (outline("DEFAULT", 0.6, "Mechanical outline, with the scanner's housing"), "measures 1.2 m"),
+        (outline("DEFAULT", 0.6, "Outline without the protective field"), "measures 1.2 m"),
+        (outline("body_with_safety_edge", 0.6), "measures 1.2 m"),
         ({"mobileRobotGeometry": {"envelopes2d": [{"envelope2dId": 7, "vertices": corners(0.5)}]}}, "'7'"),
         (loads(LONG), "'long' measures 1.2 m"),
         (loads(BOX | {"boundingBoxReference": {"x": 0.2, "y": 0}}), "'box' measures 1 m"),
@@ -139,6 +143,7 @@ def test_a_vehicle_that_may_not_fit_the_data_sheet_gets_no_order(sheet, words, c
     [
         outline("body", 0.35),
         outline("safety field 2", 2),
+        outline("2", 2, "Warning zone at full speed"),
         loads(BOX, LONG),
         {"protocolLimits": NEGATIVE_LIMITS},
     ],

@@ -86,5 +86,7 @@ def test_a_vehicle_turns_to_its_chute_and_reads_its_sensor_before_it_drops(falls
     wired.pilot.on_plan(wired.floor, {chute: pi / 2})
     assert wired.reach(Lift("1", "pick", wired.floor.inducts[0], "induct-0")) and wired.reach(chute)
     wired.run(chute, 4)
-    assert wired.run(Lift("2", "drop", chute, "eject-0"), 6, lambda pose: pose.done or pose.restarted)
+    drop = Lift("2", "drop", chute, "eject-0")
+    assert wired.run(drop, 3, lambda pose: wired.agv.theta == pytest.approx(pi / 2, abs=0.01))
+    assert wired.run(drop, 5, lambda pose: pose.done or pose.restarted)
     assert (wired.pose.done, len(wired.agv.lifts)) == ((False, 1) if falls else (True, 2))

@@ -271,7 +271,6 @@ def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Contai
 def _of_robot(robot: Robot) -> Iterator[Problem]:
     where = "" if robot.place is None else f"at {_in_words(robot.place)}"
     where += ", with a parcel" if robot.loaded else ""
-    is_estopped = robot.activity is Activity.ESTOPPED
     if robot.activity is Activity.FLAT:
         yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
     elif robot.silent:
@@ -281,11 +280,11 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         text = f"has not been heard {since}" + (f"; last seen {where}" if where else "")
         text += "; it may be dead, or at work with no report getting through"
         yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
-    elif robot.fault and not (robot.fault is VehicleFault.IGNORES_TURNS and (is_estopped or robot.low)):
+    elif robot.fault:
         text = robot.fault.in_words + (f"; last seen {where}" if where else "")
         text += f"; it {wait_in_words(robot)}" * bool(robot.waits_at)
         yield Problem(Trouble.VEHICLE_FAULT, robot.name, text)
-    elif is_estopped:
+    elif robot.activity is Activity.ESTOPPED:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
     elif robot.low:
         yield Problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")

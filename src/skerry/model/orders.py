@@ -45,6 +45,7 @@ class Point(Struct, frozen=True, array_like=True):
     limit_m_s: float = inf  # while the vehicle's middle is on the edge
     in_reverse: bool = False
     facing_rad: float | None = None  # the vehicle stops on the point, and turns to face this way
+    is_halfway: bool = False  # through a part of a turn, so it would be safe not to stop here
 
 
 class Order(Struct, frozen=True, array_like=True):
@@ -71,6 +72,8 @@ class Progress(Struct, frozen=True, array_like=True):
     field_violated: bool  # a body is in its protective field, or in the circle that its turn would sweep
     refused: int = NO_ORDER  # the id of the last order that did not begin where it had to
     is_held: bool = False  # a person or an emergency stop keeps it from driving, so it may be moved by hand
+    must_face_rad: float | None = None  # before it can lift or charge where it stands
+    may_rotate_on: bool = False  # it has yet to show that it stops on each point of a turn
 
     @property
     def is_idle(self) -> bool:

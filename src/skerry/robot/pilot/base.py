@@ -18,7 +18,10 @@ _JUST_ON_M = 0.96 * ON_A_POINT_M
 _REAR_USED_M = 0.9 * REAR_M
 _LEAST_BEND_RAD = 0.02
 _CHECK_RAD = 0.04  # a turn that serves only to have the vehicle check its circle
+_TRIAL_RAD = 0.08  # the least part that is halved, to see whether the vehicle stops in between
 _LEAST_DRIVE_M = 0.02
+_SHORT_M = 0.005
+_JUST_OFF_M = sqrt(2) * ON_A_POINT_M
 _BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
 
@@ -45,6 +48,7 @@ class Base:
         self._turn_points: list[int] = []  # the numbers of those that it has yet to pass
         self._shuffle_ends = 0  # the number of that point, if the order has one
         self._stood_at = 0j  # when it last had no order left
+        self._may_rotate_on = False  # as it has last reported
         self._sense = 1  # of the last drive that has been added: 1 forwards, and -1 in reverse
         self._drove = 0  # likewise of the last that it has made, or 0 if it has checked its circle since
 
@@ -67,6 +71,7 @@ class Base:
         """True if the vehicle has reached another cell's middle."""
         middles, before = self._middles, self.steps
         self.holder.on_progress(progress.order, progress.passed)
+        self._may_rotate_on = progress.may_rotate_on
         if progress.order == self.order.id:
             while middles and middles[0] <= progress.passed:
                 del middles[0], self.way[0]
@@ -126,14 +131,24 @@ class Base:
         """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe."""
         self._add_turn_by(self._turn_rad(), self._nearest(*self.next_step))
 
+    def add_turn_to(self, heading_rad: float) -> None:
+        """Has the vehicle turn at the end of its base, as far as is safe."""
+        self._add_turn_by(remainder(heading_rad - self._heading, tau), self.end_cell)
+
     def _add_turn_by(self, turn_rad: float, cell: Cell) -> bool:
         """False if the vehicle has to pause before it makes the rest."""
-        self._run_up_m, goal = 0.0, self._heading + turn_rad
+        self._run_up_m, goal, is_on_trial = 0.0, self._heading + turn_rad, self._may_rotate_on
         for heading in parts_of(self.limits, cell, self._end, self._heading, turn_rad):
-            self._add(Point(self._end.real, self._end.imag, cell, facing_rad=heading))
-            self._heading = heading
-            self._turn_points.append(self.last_point)
+            if is_on_trial and abs(heading - self._heading) >= _TRIAL_RAD:
+                self._add_part(cell, (self._heading + heading) / 2, is_halfway=True)
+                is_on_trial = False
+            self._add_part(cell, heading)
         return self._heading == goal
+
+    def _add_part(self, cell: Cell, heading: float, *, is_halfway: bool = False) -> None:
+        self._add(Point(self._end.real, self._end.imag, cell, facing_rad=heading, is_halfway=is_halfway))
+        self._heading = heading
+        self._turn_points.append(self.last_point)
 
     def _set_off(self, sense: int, cell: Cell) -> None:
         """Call it before a drive is added, with -1 for one in reverse.
@@ -157,6 +172,11 @@ class Base:
             if run.real > ON_A_POINT_M and abs(phase(run)) < most_rad:
                 most_rad, behind = abs(phase(run)), other
         return behind
+
+    def has_stopped_just_off(self, cell: Cell) -> bool:
+        """Whether the vehicle has ended its order short of the last point, and very near to this middle."""
+        is_short = any(abs(complex(p.x_m, p.y_m) - self._end) > _SHORT_M for p in self.order.points[-1:])
+        return is_short and abs(self.limits.middle(cell) - self._end) < _JUST_OFF_M
 
     def is_next_a_turn(self, progress: Progress) -> bool:
         """Or a shuffle, which makes room for one."""

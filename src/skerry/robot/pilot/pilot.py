@@ -180,10 +180,7 @@ class Pilot:
             if not base.is_over and self._standstills.barred_before and not progress.speed_m_s:
                 return inf  # one step is enough to find out whether the way has cleared
             if base.pauses_to_turn and base.has_to_turn:
-                speeds = base.limits.speeds
-                if base.is_over and alarm.is_past(
-                    self._rests_since + speeds.stop_s - speeds.scanner.order_s[0]
-                ):
+                if self._has_rested():
                     base.begin(cell)
                     base.add_turn()
                 if base.has_to_turn:
@@ -202,7 +199,16 @@ class Pilot:
                 base.begin(cell)
                 base.add_turn()
             return spare_s
+        if progress.must_face_rad is not None and self._has_rested():
+            base.begin(cell)
+            base.add_turn_to(progress.must_face_rad)
         return inf
+
+    def _has_rested(self) -> bool:
+        """For so long that any other vehicle will have stopped when the next order arrives."""
+        speeds = self._base.limits.speeds
+        rest_s = speeds.stop_s - speeds.scanner.order_s[0]
+        return self._base.is_over and self._alarm.is_past(self._rests_since + rest_s)
 
     def _may_enter(self, origin: Cell, cell: Cell) -> bool:
         base, now, neighbours, passages = self._base, self._alarm.now, self._neighbours, self._passages

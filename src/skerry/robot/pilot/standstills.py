@@ -159,9 +159,11 @@ class Standstills:
         if is_passed and not self._alarm.is_past(self._turned_at + base.limits.speeds.stop_s):
             self.is_between = True  # its turn may have to go on, once others have had the time to stop
             return
+        is_too_near = base.has_stopped_just_off(cell)
         base.begin(cell)
         is_sent_back = behind in base.route and ahead not in base.route and behind not in self.barred_before
-        self.backs = self.backs or is_sent_back
+        # A drive that is within the vehicle's tolerance doesn't move it, so it takes the step's other end.
+        self.backs = cell == ahead if is_too_near else self.backs or is_sent_back
         if self.backs:
             base.way = base.onward_from(behind)
             base.add_reverse(cell)

@@ -28,9 +28,10 @@ from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
 from skerry.runtime.drivers.vda5050.order import LET_IT_DRIVE, faces
 from skerry.runtime.drivers.vda5050.state import State
-from skerry.runtime.drivers.vda5050.writer import Body, Writer
+from skerry.runtime.drivers.vda5050.writer import FACING_RAD, Body, Writer
 
 _LEAST_M = 0.002  # a shorter edge has no direction
+_EXACT_RAD = 0.01  # half of the least part of a turn
 _ASTRAY_M = 0.3  # from its order's edges. A vehicle that rolls through a bend stays nearer
 
 
@@ -57,6 +58,8 @@ class BaseOrder:
         self._chart, self._writer = chart, writer
         self._update_id = -1
         self._heading = state.theta  # at the end of what has been sent
+        self._part_rad = 0.0  # by which the last point changes that
+        self._halfway = -1  # the number of the last such point that was in one message with the next
         self._cell = points[0].cell  # of the last point that has been sent
         self._track: Edge | None = None  # the layout's edge that the last point is on
         self._beside: dict[str, int] = {}  # the point for each action that lets the vehicle drive
@@ -75,6 +78,19 @@ class BaseOrder:
     def faces_as_told(self, state: State) -> bool:
         """By the last node that has been sent."""
         return faces(state, self._nodes[self.sent])
+
+    def has_made_its_part(self, state: State) -> bool:
+        """Whether the vehicle is nearer to the end of the last part of a turn than to its beginning."""
+        within_rad = min(max(self._part_rad / 2, _EXACT_RAD), FACING_RAD)
+        return abs(math.remainder(state.theta - self._heading, math.tau)) <= within_rad
+
+    def has_stopped_halfway(self, state: State) -> bool:
+        """Whether the vehicle stands between two halves of a part of a turn, though it may turn on."""
+        theta = self._nodes[self.passed].theta
+        if theta is None or self.passed != self._halfway or not state.node_states:
+            return False
+        is_there = abs(math.remainder(state.theta - theta, math.tau)) <= 2 * _EXACT_RAD
+        return is_there and not (state.driving or state.is_held or state.has_a_protective_stop)
 
     def is_astray(self, state: State) -> bool:
         """Whether the vehicle is off the edges that it has yet to drive. An elevator changes the map."""
@@ -135,8 +151,10 @@ class BaseOrder:
             if len(edges) > 1 and not self._writer.fits(self.message):
                 del nodes[-1], edges[-1]
                 break
-            turn_rad = (self.turn_rad or 0.0) + math.remainder(heading - self._heading, math.tau)
-            self.turn_rad = None if point.facing_rad is None else turn_rad
+            part_rad = math.remainder(heading - self._heading, math.tau)
+            self.turn_rad = None if point.facing_rad is None else (self.turn_rad or 0.0) + part_rad
+            self._part_rad = abs(part_rad)
+            self._halfway = self.sent if place and points[place - 1].is_halfway else self._halfway
             self.sent, self._last_node, self._heading, self._track = self.sent + 1, nodes[-1], heading, track
             self._nodes[self.sent], self._cell = end, point.cell
         for part in (*nodes, *edges):

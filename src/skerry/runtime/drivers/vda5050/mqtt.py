@@ -152,7 +152,8 @@ class MqttChassis:
         self._is_lifting = is_lifting
 
     def _pass_on(self, now: float) -> None:
-        self._pilot.keep_out_of(self._context.orders.paused_cells)
+        orders = self._context.orders
+        self._pilot.keep_out_of(orders.paused_cells, fleet_is_paused=orders.fleet_is_paused)
         while self._heard:
             heard = self._heard.popleft()
             if heard is None:

@@ -49,7 +49,9 @@ class Order:
         loaded: bool,
         first_actions: Sequence[Body] = (),
         last_actions: Sequence[Body] = (),
+        may_turn: bool = True,
     ) -> None:
+        """If it `may_turn`, it ends with the heading that its last cell asks for."""
         self.id = order_id
         self.aim = aim
         self.cells = cells
@@ -75,6 +77,8 @@ class Order:
         stops = chart.waypoints(cells, self._lead_m, loaded=loaded)
         if before and before.has_served(cells, state):
             stops = [Waypoint(replace(stops[0].node, actions=()), None)]
+        if not may_turn:
+            stops[-1] = Waypoint(replace(stops[-1].node, theta=None), stops[-1].edge)
         self._lay_out(self._from_the_vehicle(stops, state))
         actions = (*first_actions, *(last_actions if len(self._stops) == 1 else ()))
         self._last_node = writer.node(self._stops[0].node, 0, math.remainder(state.theta, math.tau), actions)

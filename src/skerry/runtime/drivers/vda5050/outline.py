@@ -11,7 +11,8 @@ from itertools import product
 
 from skerry.runtime.drivers.vda5050.factsheet import Envelope, Factsheet, LoadSet
 
-_OF_A_FIELD = re.compile("field|feld|zone|safety|protect|warn|scanner|speed", re.IGNORECASE)
+_A_FIELD = re.compile("field|feld", re.IGNORECASE)
+_OF_A_FIELD = re.compile("field|feld|zone|protective|warning", re.IGNORECASE)
 _OF_A_BODY = re.compile("body|load|mechanic|outline|contour|footprint", re.IGNORECASE)
 
 
@@ -30,8 +31,9 @@ def sizes_m(sheet: Factsheet, loads: Sequence[LoadSet]) -> Iterator[tuple[float,
 
 
 def _is_a_field(envelope: Envelope) -> bool:
-    is_described_as_one = _OF_A_FIELD.search(envelope.description) and not _OF_A_BODY.search(envelope.set)
-    return bool(_OF_A_FIELD.search(envelope.set) or is_described_as_one)
+    """In doubt it is an outline, since that costs only work until somebody renames it."""
+    words = f"{envelope.set} {envelope.description}"
+    return bool(_A_FIELD.search(envelope.set) or (_OF_A_FIELD.search(words) and not _OF_A_BODY.search(words)))
 
 
 def _side_m(corners: Iterable[complex]) -> float:

@@ -76,6 +76,7 @@ class Pilot:
         self._is_greeted = True
         self._has_factsheet = False
         self._paused: Collection[Cell] = ()
+        self._fleet_is_paused = False
         self._obstacles: str | None = None  # once they have been looked for
         self._state: State | None = None
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
@@ -121,8 +122,9 @@ class Pilot:
         relay = supervisor.relay or Relay(speeds, self._chart, self._writer, self._lifts, self._polling)
         supervisor.relay, relay.speeds = relay, speeds
 
-    def keep_out_of(self, paused: Collection[Cell]) -> None:
+    def keep_out_of(self, paused: Collection[Cell], *, fleet_is_paused: bool = False) -> None:
         """The cells of the places that an operator has paused."""
+        self._fleet_is_paused = fleet_is_paused
         if paused is not self._paused:
             self._paused = paused
             self._supervisor.keep_out_of(frozenset(paused))
@@ -176,6 +178,7 @@ class Pilot:
     ) -> Pose | None:
         state = None if self._polling.is_silent(now) else self._state
         self._ask(aim, now)
+        self._supervisor.must_face_rad = None
         if state and not self._lifts.latest:
             self._recall(state, now)
         cell = self._locate(state) if state and self._lifts.latest else None
@@ -193,7 +196,12 @@ class Pilot:
         pose = pose and replace(pose, begun_lift=self._lifts.begun(now))
         if pose and (relay := self._supervisor.relay):
             self._note_progress(relay, aim, cell, now, is_released=is_released)
-            return replace(pose, progress=self._progress)
+            progress = self._progress and replace(
+                self._progress,
+                must_face_rad=self._supervisor.must_face_rad,
+                may_rotate_on=relay.may_rotate_on,
+            )
+            return replace(pose, progress=progress)
         return pose
 
     def _note_progress(
@@ -345,6 +353,8 @@ class Pilot:
             followed = self._supervisor.order if route[1:] else None
             sight = self._headway.sight(followed, state, self._polling.heard_at)
             pose = replace(pose, sight=sight, is_at_a_door=self._supervisor.is_at_a_door(state))
+        elif self._fleet_is_paused or cell in self._paused:  # the way out of a closed aisle is no aim
+            self._supervisor.stop(state, now)
         else:
             if self._supervisor.relay:
                 self._supervisor.relay.on_lost()

@@ -5,6 +5,11 @@ it or has it cancelled, the order counts as *lost*: it gets no update, and the p
 another where the vehicle stands. An order is also lost once its vehicle has been held or moved by hand, since
 its limits and grants are safe only for a vehicle that drives it from point to point.
 
+A vehicle checks its circle only as it begins to turn, and may rotate on through the nodes of a base. It has to
+stop only on the last. So it gets the next part of a turn once it has made the one before, and stands. That
+is slow, so one part comes as two halves. A vehicle that reports a stop between those gets all parts
+at once from then on.
+
 A vehicle has to show that it turns on the spot when it is told to. Until it has, it gets no point that lies
 beyond a turn. One that has failed to turn gets no order any more.
 
@@ -32,6 +37,7 @@ _SENDINGS = 3  # of one message
 _AT_A_DOOR_S = 120.0  # or in an elevator; each further attempt has as much more
 _AT_THE_END_S = 2.0  # it has nothing left to do, and yet lists something
 _STARTS_WITHIN_S = 2.0  # from when it shows an order, unless its field is violated
+_SETTLES_S = 0.5  # it has reported a part of a turn, and is still a little short of that heading
 _STANDING_S = 4.0  # it says that it drives
 _LEAST_GAP_S = 0.02  # between two states, for their positions to give a speed
 
@@ -49,6 +55,8 @@ class Relay:
         """The sendings of orders that the vehicle has not shown, since it last took one."""
         self.ignores_turns = False
         """It has once reported a turn on the spot as done, and had not made it."""
+        self.may_rotate_on = True
+        """It has yet to show that it stops on each node of a turn."""
         self._chart, self._writer, self._lifts, self._polling = chart, writer, lifts, polling
         self._id = self._taken = self._refused = NO_ORDER
         self._passed = 0  # of the order that it has taken
@@ -67,6 +75,7 @@ class Relay:
         self._rests_at: tuple[complex, float] | None = None  # its place and heading, since it last drove
         self._was_moved = False  # from there
         self._was_held = False  # in its last state
+        self._was_kept = False  # by a protective stop, in the last state that showed its order
         self._has_shown_all = False  # of the orders that have been sent
 
     @property
@@ -111,6 +120,7 @@ class Relay:
             self._was_moved |= sent.is_astray(state)
             self._is_lost |= self._was_moved
             self._judge_its_turn(sent, state, now)
+            self.may_rotate_on &= self._is_lost or not sent.has_stopped_halfway(state)
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
         if was_idle and sent.shown > shown:
@@ -147,7 +157,7 @@ class Relay:
         released = sent.shown if sent else self._passed
         driving = state.driving and (sent is None or state.order_id == sent.id)
         if self._missed_at < math.inf:
-            driving = True
+            driving = state.driving or not state.has_a_protective_stop
         elif self._passed < released:
             is_stuck = self._polling.heard_at >= self._stands_since + _STANDING_S
             driving = (driving and not is_stuck) or now < self._sets_off_until
@@ -186,17 +196,23 @@ class Relay:
         self._was_held = state.is_held
 
     def _judge_its_turn(self, sent: BaseOrder, state: State, now: float) -> None:
-        """A vehicle may report a node just before it turns on it."""
+        """A vehicle may report a node just before it turns on it, and that turn may be barred."""
+        is_kept = state.driving or state.has_a_protective_stop
         if self._is_lost or sent.passed < sent.sent or sent.turn_rad is None:
             self._missed_at = math.inf
-        elif sent.faces_as_told(state):
+        elif sent.has_made_its_part(state) or (
+            sent.faces_as_told(state)
+            and not (is_kept or self._was_kept)
+            and now >= self._missed_at + _SETTLES_S
+        ):
             self._missed_at = math.inf
             self._has_turned |= abs(math.remainder(sent.turn_rad, math.tau)) > 2 * FACING_RAD
-        elif state.driving or self._missed_at == math.inf:
+        elif is_kept or self._was_kept or self._missed_at == math.inf:
             self._missed_at = now
         elif now >= self._missed_at + _AT_THE_END_S:
             self.ignores_turns = self._is_lost = True
             self._writer.left_out.add("it ignores a node's theta, so it could touch another as it turns")
+        self._was_kept = state.has_a_protective_stop
 
     def _see_to_the_cancel(self, state: State, now: float) -> bool:
         is_shown = any(one.action_id == self._cancel_id for one in state.own(Kind.CANCEL))
@@ -252,22 +268,27 @@ class Relay:
 
     def _extend(self, sent: BaseOrder, state: State, now: float) -> None:
         before, loaded = sent.sent, self._lifts.was_a_pick if state.loads is None else bool(state.loads)
-        if (points := self._next_points(sent)) and sent.extend(points, self.speeds.top_m_s, loaded=loaded):
+        points = self._next_points(sent, state)
+        if points and sent.extend(points, self.speeds.top_m_s, loaded=loaded):
             del self._unsent[: sent.sent - before]
             self._has_shown_all = False
             self._sendings.begin_anew()
             self._sendings.take(now)
             self._writer.send_order(sent.message, now)
 
-    def _next_points(self, sent: BaseOrder) -> Sequence[Point]:
+    def _next_points(self, sent: BaseOrder, state: State) -> Sequence[Point]:
         """Those that may be sent now."""
         if self._missed_at < math.inf:
             return ()
-        is_turning = sent.turn_rad is not None and sent.passed < sent.sent
-        for place, point in enumerate(() if self._has_turned else self._unsent):
-            if is_turning and point.facing_rad is None:
+        is_turning = sent.turn_rad is not None and (sent.passed < sent.sent or state.driving)
+        is_halfway = False
+        for place, point in enumerate(self._unsent):
+            may_follow = (
+                self._has_turned if point.facing_rad is None else is_halfway or not self.may_rotate_on
+            )
+            if is_turning and not may_follow:
                 return self._unsent[:place]
-            is_turning = point.facing_rad is not None
+            is_turning, is_halfway = point.facing_rad is not None, point.is_halfway
         return self._unsent
 
     def _measure(self, state: State, now: float) -> None:

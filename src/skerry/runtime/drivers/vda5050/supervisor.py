@@ -49,7 +49,9 @@ class Supervisor:
         """The latest."""
         self.relay: Relay | None = None
         self.needs_the_pilot = False
-        """The vehicle is not where it has to lift."""
+        """The vehicle is not where it has to lift, or faces another way."""
+        self.must_face_rad: float | None = None
+        """The heading to which the traffic pilot has to turn the vehicle first."""
         self.waits_for_a_resume = False
         """The vehicle has come as near to its goal as a paused place lets it."""
         self._orders = Attempts(1.0)
@@ -149,11 +151,13 @@ class Supervisor:
         return self._edge[1]
 
     def _steer(self, aim: Aim, route: VehicleRoute, cell: Cell, state: State, now: float) -> bool:
-        turns = self._has_to_face_a_charger(aim, cell, state)
-        aim, self.needs_the_pilot = cell if turns else aim, False
         self._watch(aim, cell, state, now)
+        self.must_face_rad = self._heading_to_take(aim, cell, state)
+        self.needs_the_pilot = self.must_face_rad is not None
+        if self.needs_the_pilot:
+            return False
         is_busy = state.is_busy and not self._is_only_listed(state, now)
-        stays = aim is None or (aim == cell and self.has_reached(cell, state) and not turns)
+        stays = aim is None or (aim == cell and self.has_reached(cell, state))
         on_charger = stays and not is_busy and cell in self._chart.floor.chargers
         plugging = self._charging.step(state, now, on_charger=on_charger, leaves=not stays)
         if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
@@ -188,11 +192,19 @@ class Supervisor:
         is_on_a_pad = self._works_while_charging and cell not in self._chart.floor.chargers
         return self._charging.holds_it_back(now) and not is_on_a_pad
 
-    def _has_to_face_a_charger(self, aim: Aim, cell: Cell, state: State) -> bool:
-        """The traffic pilot knows nothing of a charger's heading."""
-        if not self.relay or aim is not None or cell not in self._chart.floor.chargers or state.charging:
-            return False
-        return self.has_reached(cell, state) and not faces(state, self._chart.stop_at(cell))
+    def _heading_to_take(self, aim: Aim, cell: Cell, state: State) -> float | None:
+        """Only the traffic pilot can make a turn safely. A parcel may also fall in a turn, which a slow
+        sensor would show as a delivery if the drop were in the same order."""
+        if not self.relay or state.is_busy:
+            return None
+        if isinstance(aim, Lift):
+            is_due = aim.cell == cell and not self._lifts.is_done(aim, state) and self._lifts.may_order(aim)
+        else:
+            is_due = aim is None and cell in self._chart.floor.chargers and not state.charging
+        if not (is_due and self.has_reached(cell, state)):
+            return None
+        stop = self._chart.stop_at(cell)
+        return None if faces(state, stop) else stop.theta
 
     def _watch(self, aim: Aim, cell: Cell, state: State, now: float) -> None:
         """Only getting nearer is progress, so a vehicle that is sent to and fro runs out of attempts too."""
@@ -325,15 +337,7 @@ class Supervisor:
         is_there = self._lifts.stage_of(lift) is Stage.ORDERED or self.has_reached(lift.cell, state)
         is_ours = state.own_kind is not None or not state.order_id
         is_unplugged = self._works_while_charging or not state.charging
-        return is_there and is_ours and is_unplugged and not self._has_to_face_a_chute(lift, state)
-
-    def _has_to_face_a_chute(self, lift: Lift, state: State) -> bool:
-        """A parcel may fall in a turn, which a slow sensor would show as a delivery. So that is an order of
-        its own. The traffic pilot knows nothing of a chute's heading."""
-        if not (self.relay and self._lifts.watches_the_load(lift)) or self._lifts.stage_of(lift):
-            return False
-        has_tried = self.order is not None and (self.order.is_taken or self._orders.count >= _PLAIN_ATTEMPTS)
-        return not (has_tried or faces(state, self._chart.stop_at(lift.cell)))
+        return is_there and is_ours and is_unplugged
 
     def _order_lift(self, lift: Lift, state: State, now: float) -> None:
         """An order that is sent again keeps its id, so the vehicle carries it out once."""
@@ -368,6 +372,7 @@ class Supervisor:
             self.order,
             loaded=loaded,
             first_actions=actions,
+            may_turn=self.relay is None,
         )
 
     def _unplugging(self, cell: Cell, state: State) -> list[Body]:

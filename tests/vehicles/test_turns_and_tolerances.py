@@ -1,0 +1,154 @@
+"""Vehicles that turn and stop in other ways than the test world's, all of which the standard allows."""
+
+from cmath import rect
+from itertools import pairwise
+from math import pi, remainder, tau
+
+import pytest
+
+from skerry.floors.floor import map_text, parse_floor
+from skerry.model.orders import SLIGHT_BEND_RAD
+from skerry.transfer.hardware import Lift
+from tests.known_issues import expect, known_issue
+from tests.vehicles.habits import having
+from tests.vehicles.piloted import with_pilots
+from tests.vehicles.rigs import Wired
+from tests.vehicles.virtual_agv import Agv, place_of
+
+ROWS = ["E...C..S", *["........"] * 4]
+FLOOR = parse_floor(map_text(ROWS))
+
+
+@pytest.fixture(autouse=True)
+def pilots(monkeypatch):
+    with_pilots(monkeypatch)
+
+
+class RotatesOn(Agv):
+    """It stops turning only where its base ends. `sweeps` has the angle of each turn that it has begun."""
+
+    def __init__(self, *more):
+        self.sweeps, self.is_turning = [], False
+        super().__init__(*more)
+
+    def pass_node(self, node):
+        before = self.theta
+        super().pass_node(node)
+        if angle := abs(remainder(self.theta - before, tau)):
+            self.sweeps.append(angle + (self.sweeps.pop() if self.is_turning else 0))
+        self.is_turning = bool(angle and self.nodes)
+
+
+@pytest.mark.parametrize(
+    ("cell", "aim"),
+    [
+        (0, Lift("1", "pick", 0, "induct-0")),
+        (7, Lift("1", "drop", 7, "eject-0")),
+        (4, None),
+    ],
+    ids=["a belt", "a chute", "a charger"],
+)
+def test_a_turn_to_a_stations_heading_is_made_in_parts(cell, aim):
+    """Bug 4271."""
+    wired = Wired(RotatesOn, FLOOR, at=complex(cell))
+    wired.agv.aboard, wired.agv.percent = int(cell == 7), 20.0
+    wired.pilot.on_plan(FLOOR, {cell: pi / 2})
+    assert wired.run(aim, 30, lambda pose: wired.agv.lift or wired.agv.charging)
+    assert wired.agv.theta == pytest.approx(pi / 2) and max(wired.agv.sweeps) < pi / 4
+
+
+def test_the_parts_of_a_turn_do_not_run_together():
+    """Bug 4272."""
+    wired = Wired(RotatesOn, FLOOR, at=2 + 0j)
+    assert wired.reach(2 + FLOOR.width)
+    assert len(wired.agv.sweeps) > 10 and max(wired.agv.sweeps) < pi / 4
+
+
+class StopsOnEachNode(Agv):
+    def pass_node(self, node):
+        super().pass_node(node)
+        self.driving &= "theta" not in node["nodePosition"]
+
+
+def test_a_vehicle_that_shows_a_stop_within_a_turn_gets_the_other_parts_at_once():
+    wired = Wired(StopsOnEachNode, FLOOR, at=2 + 0j)
+    assert wired.reach(2 + FLOOR.width)
+    assert len(wired.agv.orders) <= 4 and len(wired.agv.orders[0]["edges"]) == 2
+
+
+class ReportsEarly(Agv):
+    """It reports a node, and turns on it once nobody stands in its circle."""
+
+    is_barred, owed = True, None
+
+    def pass_node(self, node):
+        before = self.theta
+        super().pass_node(node)
+        if self.is_barred and self.theta != before:
+            self.owed, self.theta = self.theta, before
+
+    def tick(self, now):
+        if self.owed is not None and not self.is_barred:
+            self.theta, self.owed = self.owed, None
+        self.blocked = self.owed is not None
+        super().tick(now)
+
+    def take(self, order, nodes):
+        self.owed = self.owed if order["orderUpdateId"] else None
+        super().take(order, nodes)
+
+
+def test_a_vehicle_whose_turn_is_barred_has_not_ignored_it():
+    """Bug 4273."""
+    wired = Wired(ReportsEarly, FLOOR, at=2 + 0j)
+    wired.run(goal := 2 + FLOOR.width, 8)
+    assert wired.agv.orders
+    wired.agv.is_barred = False
+    assert wired.reach(goal) and wired.pilot.fault() is None
+
+
+def in_a_closed_aisle(**pause):
+    wired = Wired(Agv, FLOOR, at=3 - 4j)
+    wired.agv.theta = pi / 2
+    assert wired.reach(3 + 3 * FLOOR.width)
+    wired.pilot.keep_out_of(**{"paused": ()} | pause)
+    wired.pilot.on_plan(parse_floor(map_text([*ROWS[:4], "@@@@@@@@"])))
+    wired.agv.at, wired.agv.theta, earlier = 3 - 4j, 0.0, len(wired.agv.orders)
+    wired.run(None, 20)
+    return wired, wired.agv.orders[earlier:]
+
+
+@pytest.mark.parametrize("pause", [{"fleet_is_paused": True}, {"paused": {3 + 4 * FLOOR.width}}])
+def test_a_vehicle_leaves_a_closed_aisle_only_after_the_resume(pause):
+    """Bug 4274."""
+    wired, orders = in_a_closed_aisle(**pause)
+    assert not orders
+    wired.pilot.keep_out_of(())
+    wired.run(None, 20)
+    assert wired.agv.at == pytest.approx(3 - 3j)
+
+
+@known_issue(4279, "the turn that leads out of a closed aisle is ordered whole")
+def test_the_turn_that_leads_out_of_a_closed_aisle_is_made_in_parts():
+    wired, orders = in_a_closed_aisle()
+    assert wired.agv.at == pytest.approx(3 - 3j)
+    nodes = [node["nodePosition"] for order in orders for node in order["nodes"]]
+    headings = [0.0, *(node["theta"] for node in nodes if "theta" in node), pi / 2]
+    expect(all(abs(b - a) < 2 * SLIGHT_BEND_RAD for a, b in pairwise(headings)), headings)
+
+
+def stop_short(agv, gap_s):
+    is_last = len(agv.nodes) == 1 or "theta" in agv.nodes[1]["nodePosition"]
+    line = place_of(agv.nodes[0]) - agv.at
+    if "theta" in agv.nodes[0]["nodePosition"] or (is_last and abs(line) <= 0.046):
+        agv.pass_node(agv.nodes.pop(0))
+    else:
+        Agv.drive(agv, min(gap_s, (abs(line) - 0.045 * is_last) / agv.speed_m_s + 1e-6))
+
+
+@pytest.mark.parametrize("heading", [0, pi / 2, pi])
+def test_a_vehicle_that_stops_short_gets_away_from_just_off_a_middle(heading):
+    """Bug 4276. A drive onto that middle is too short to move it."""
+    wired = Wired(having(drive=stop_short), FLOOR, at=3 - 2j + (-0.04 + 0.035j) * rect(1, heading))
+    wired.agv.theta = heading
+    assert wired.reach(6 + 2 * FLOOR.width, within_s=90)
