@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.known_issues import expect, known_issue
 from tests.vehicles.solid_agv import SolidAgv
 from tests.vehicles.test_shared_floor import alone
 
@@ -56,6 +57,17 @@ def test_a_vehicle_that_is_pushed_back_has_no_order_and_no_passage_when_it_is_re
         assert len(robot.agv.orders) == orders and not robot.pilot._base.holder._passages
     robot.agv.release()
     assert fleet.advance(fleet.now + 60, lambda: robot.pose.done and robot.pose.cell == route[-1])
+
+
+@known_issue(4270, "a vehicle that is pushed back while its robot is frozen goes on with its order")
+def test_a_vehicle_that_is_pushed_back_while_its_robot_is_frozen_has_no_order_when_it_is_released():
+    fleet, robot, route = under_way()
+    robot.wired.is_up, robot.step = False, robot.wired.tick
+    robot.agv.catch("e-stop")
+    fleet.advance(fleet.now + 0.5)
+    robot.agv.push_to(route[0])
+    fleet.advance(fleet.now + 3)
+    expect(not robot.agv.nodes, robot.agv.nodes)
 
 
 def test_a_paused_vehicle_that_nobody_moves_gets_no_cancel_that_might_end_its_pause():

@@ -5,10 +5,9 @@ it or has it cancelled, the order counts as *lost*: it gets no update, and the p
 another where the vehicle stands. An order is also lost once its vehicle has been held or moved by hand, since
 its limits and grants are safe only for a vehicle that drives it from point to point.
 
-A vehicle checks its circle only as it begins to turn, and may rotate on through the nodes of a base. It has to
-stop only on the last. So it gets the next part of a turn once it has made the one before, and stands. That
-is slow, so one part comes as two halves. A vehicle that reports a stop between those gets all parts
-at once from then on.
+A vehicle checks its circle only as it begins to turn, and may rotate on through all nodes of its base but the
+last. So it gets the next part of a turn once it has made the one before, and stands. That is slow, so one
+part comes as two halves. A vehicle that reports a stop between those is sent all parts at once from then on.
 
 A vehicle has to show that it turns on the spot when it is told to. Until it has, it gets no point that lies
 beyond a turn. One that has failed to turn gets no order any more.

@@ -1,0 +1,7 @@
+# 4274. A vehicle drove out of a closed aisle during a pause
+
+The tester of vehicles found it. A person parked a vehicle in a closed aisle while the fleet was paused, and handed it back. It turned and drove 1.7 m.
+
+A pause takes a vehicle's aim away, but the driver led a vehicle out of a closed aisle whatever its aim. The driver now knows of the fleet's pause, as it did of paused places, and cancels that drive during either. The test is `test_a_vehicle_leaves_a_closed_aisle_only_after_the_resume`. Such a vehicle now stays in the aisle until the resume.
+
+**Still open, as 4279.** The turns of that drive are ordered whole, so they may touch a neighbour that turns at the same time. The pilot would have to make them, and it knows only the open floor. That was seen in the orders, and no contact has been shown.
