@@ -25,6 +25,14 @@ from skerry_testbed.world.scenario import parse_scenario
 LIKE = parse_floor(map_text(["E.S"]))
 
 
+def _draw_tracks(rng):
+    """The driver gives no work on a curve that forbids turns."""
+    sketch = draw_sketch(rng, ["pick", "drop"])
+    for edge in sketch.edges.values():
+        edge["vehicleTypeEdgeProperties"][0]["rotationAllowed"] = True
+    return sketch.floor()
+
+
 def drawn(seed, *, on_tracks):
     """A crowded floor, and vehicles with a random data sheet."""
     rng = Random(seed)
@@ -38,7 +46,7 @@ def drawn(seed, *, on_tracks):
             safe_m_s = SafeSpeeds.of(scenario.equipment()).top_m_s
             if safe_m_s < top_m_s / 2:  # such a data sheet is refused unless it states the lower speed
                 fleet = replace(fleet, speed_m_s=(min(fleet.speed_m_s[0], safe_m_s), safe_m_s))
-            floor = draw_sketch(rng, ["pick", "drop"]).floor() if on_tracks else draw_grid(rng, LIKE)
+            floor = _draw_tracks(rng) if on_tracks else draw_grid(rng, LIKE)
             robots = min(40, 2 + int(floor.reachable.sum()) // 8)
             setup = FleetSetup(replace(scenario, fleet=replace(fleet, robots=robots)), floor)
             return PilotedFleet(setup, RADIOS[rng.choice(("none", "none", "poor", "good"))])
