@@ -35,8 +35,9 @@ DIGESTS = [f"induct.Refusals.{table}" for table in ("pages", "page_of", "kept_un
 PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
 TOMBSTONE_PAGES = "ledger.Tombstones.pages"
 WRITTEN_ABOUT, STAMPED = "induct.RecentWrites.answered_at", "induct.Stamps.marked_at"
+LAST_SAVED = "induct.Stamps.last_saved"
 HANDED_OVER, MOST_HANDED_OVER = "transfer.InterlockedBelt.gone", 4096
-_EARNED = {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT, STAMPED}  # `_unearned` judges these
+_EARNED = {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT, STAMPED, LAST_SAVED}  # `_unearned` judges them
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000  # no station of the test bed has the longer log of a site's mirrored stations
@@ -94,7 +95,7 @@ class Soak:
                 return MOST_HANDED_OVER
             case _ if table == WRITTEN_ABOUT:
                 return BARCODES_KEPT
-            case _ if table == STAMPED:
+            case _ if table in (STAMPED, LAST_SAVED):
                 return SUBJECTS_KEPT
             case _:
                 return 2 * kept + self.nodes + 512
@@ -144,6 +145,7 @@ class Soak:
             if not any(node in owners and t <= snapshot.t < back + within_s for node, t, back in downs):
                 most = sum(tasks[owner].since(snapshot.t - within_s, snapshot.t) for owner in owners)
                 held = snapshot.tables.get(KEPT[kind], 0) - snapshot.tables.get(TOMBSTONE_PAGES, 0)
+                held -= len(owners) * (kind is Kind.INDUCT)  # each ledger has a page for its first epoch
                 shown |= 0 < held <= most < sum(tasks[owner].since(-math.inf, snapshot.t) for owner in owners)
                 if held > most:
                     yield "finished tasks outstay the retention", f"{_had(snapshot, held)}, of {most:,}"
@@ -181,7 +183,7 @@ class Soak:
             bounds[PAGES] = sum(math.ceil(count / DIGESTS_A_PAGE) for count in digests.values())
             bounds[PAGES] += snapshot.tables.get(TOMBSTONE_PAGES, 0)
             bounds[HANDED_OVER] = bisect_right(loaded[snapshot.node], snapshot.t)
-            bounds[WRITTEN_ABOUT] = bisect_right(submitted[snapshot.node], snapshot.t)
+            bounds[WRITTEN_ABOUT] = bounds[LAST_SAVED] = bisect_right(submitted[snapshot.node], snapshot.t)
             # A mirror marks the barcodes that clients ask it about, too.
             bounds[STAMPED] = self.nodes + sum(bisect_right(submitted[own], snapshot.t) for own in owners)
             for table, most in bounds.items():
