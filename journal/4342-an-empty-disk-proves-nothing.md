@@ -13,6 +13,8 @@ A ledger began whenever no station knew of it. So after the loss of all disks, a
 
 An empty disk beside a note takes the place of a lost one, and its ledger says `lost` unless mirrors have it. A disk that has counted fewer starts than the note is a copy. A disk from before 0.5.0 is a copy unless its files were written over a second after their birth.
 
+A start counts with its first change to the disk, and on a disk in place of a lost one, with the first that a client can act on (bugs 4280, 4283 and 4284).
+
 Three smaller changes go with it.
 - No replica answers for a ledger before its first epoch, since only then has its owner judged its disk.
 - A ledger's first epoch records its jump like any other, so every stamp of a lost ledger proves the loss (bug 2371).

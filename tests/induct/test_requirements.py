@@ -136,3 +136,18 @@ def test_parcels_behind_a_head_that_no_capable_robot_fetches_are_not_given_up_wi
     site.submit("small")
     site.start(PLAIN)
     assert site.follow("big", "small", for_s=70) == ["no_robot", "delivered"]
+
+
+def test_a_requirement_that_the_earlier_release_refuses_waits_for_level_2():
+    """Bug 4281."""
+    names = ("hazardous-materi", "hazardous-materia")
+    site = FakeSite(robots=1, late=[0], capabilities=Capabilities(names, {0: names}))
+    for level, saving, redirecting in (
+        (1, StatusCode.INVALID, StatusCode.INVALID),
+        (2, StatusCode.SAVED, StatusCode.OK),
+    ):
+        site.plan.protocol_level = level
+        assert site.submit(f"short-{level}", requires=names[:1]) is StatusCode.SAVED
+        assert site.submit(f"long-{level}", requires=names[1:]) is saving
+        to = Redirect((EJECT,), requires=names[1:])
+        assert site.ask(HOME, "redirect", f"short-{level}", to).code is redirecting

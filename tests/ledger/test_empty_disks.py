@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from skerry.model.ports import DISK_LOST
+from skerry.model.ports import DISK_IN_USE, DISK_LOST
 from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
@@ -56,3 +56,21 @@ def test_nor_do_the_mirrors_of_an_owner_that_dies_before_it_has_judged_its_disk(
     site.crash(HOME)
     assert site.ask(HOME + 1, "read", HOME, "p", may_write=False).code is StatusCode.UNAVAILABLE
     assert site.get(HOME + 1, "page", Query(induct=HOME)).code is StatusCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize("stations", [1, 2, 3, 6])
+def test_empty_disks_say_that_they_are_in_use_once_the_loss_is_accepted_and_no_earlier(stations):
+    """Bug 4280."""
+    site = FakeSite(stations, robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    empty_every_disk(site, Random(0))
+    for node in site.inducts:
+        site.hardware[node].table[DISK_IN_USE] = b""  # so that its deletion shows
+    site.run(10)
+    site.restart(HOME)
+    site.run(10)
+    assert all(DISK_IN_USE in site.hardware[node].table for node in site.inducts)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(1)
+    in_use = {node for node in site.inducts if DISK_IN_USE not in site.hardware[node].table}
+    assert in_use == {HOME, *site.nodes[HOME]._own.ledger.peers}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from skerry.model.ports import DISK_RESTORED
+from skerry.model.ports import DISK_IN_USE, DISK_LOST, DISK_RESTORED
 from skerry.runtime.drivers import restore_mark, sqlite_disk
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.start_note import StartNote
@@ -124,6 +124,37 @@ def test_the_right_disk_comes_back_after_a_start_on_an_empty_one(tmp_path):
     assert start_with_its_note(tmp_path) == "lost"
     shell(tmp_path, "rm -r state && mv right state")
     assert start_with_its_note(tmp_path) == "sound"
+
+
+@pytest.mark.parametrize("starts", [1, 3])
+@pytest.mark.parametrize(("last", "verdict"), [({}, "sound"), ({DISK_IN_USE: None}, "copy")])
+def test_the_disk_that_was_lost_is_out_of_date_once_its_replacement_is_in_use(
+    tmp_path, starts, last, verdict
+):
+    """Bug 4280."""
+    start_with_its_note(tmp_path)
+    shell(tmp_path, "mv state right")
+    for changes in [*[{}] * (starts - 1), last]:
+        assert start_with_its_note(tmp_path, {DISK_LOST: b"", **changes}) != "copy"
+    shell(tmp_path, "rm -r state && mv right state")
+    assert start_with_its_note(tmp_path) == verdict
+
+
+def test_a_start_that_is_refused_another_station_s_disk_spoils_neither_disk(tmp_path):
+    """Bug 4283."""
+    mine, other = tmp_path / "mine", tmp_path / "other"
+    for folder in (mine, mine, other):
+        start_with_its_note(folder)
+    with opened(other, start_note=StartNote(mine / "d.key", "d", "site")) as disk:
+        disk.load()
+    assert start_with_its_note(mine) == start_with_its_note(other) == "sound"
+
+
+def test_a_first_start_that_ends_before_its_disk_has_an_entry_leaves_the_station_new(tmp_path):
+    """Bug 4284."""
+    with opened(tmp_path, start_note=StartNote(tmp_path / "d.key", "d", "site")) as disk:
+        assert disk.is_writable()
+    assert start_with_its_note(tmp_path) == "new"
 
 
 @pytest.mark.parametrize("mishap", ["rm d.started", "echo > d.started", "rm d.started && mkdir d.started"])

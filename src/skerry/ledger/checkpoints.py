@@ -35,7 +35,7 @@ from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.keepers import Group, named_groups, next_names, planned_keepers
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.ledger.state_transfer import Snapshot
-from skerry.ledger.storage import LedgerStorage
+from skerry.ledger.storage import LedgerStorage, can_be_acted_on
 from skerry.model.ledger_rows import EPOCH_SHIFT, KeeperNames, LedgerHeader, Row
 from skerry.model.node_names import NodeId, is_mirror, name_of
 from skerry.net.wire.replication import NO_BALLOT, Checkpoint, KeepCheckpoint, KeptCheckpoint
@@ -265,8 +265,7 @@ class Checkpoints:
         return self._offer(row, self._storage.header.epoch, highest_number, self._count, header.drain_version)
 
     def _matters(self, row: Row) -> bool:
-        is_only_found = row.adopted and row.open and not row.picked
-        return not (has_proved_loss(self._storage.header) and (row.is_page or is_only_found))
+        return not has_proved_loss(self._storage.header) or can_be_acted_on(row)
 
     def holds_back(self, checkpoint: Checkpoint) -> bool:
         """Whether its row must not count as committed yet."""

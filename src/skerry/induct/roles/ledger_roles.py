@@ -301,8 +301,9 @@ class HeldLedger:
                 self._adopt(sequencer, label)
             if strays or ledger.header.has_gap:
                 refusals.include_any(now)
+            chutes, config = self._chutes, self._config
             intake = Intake(
-                self._context, ledger, sequencer, handover, self._chutes, self._config, self.status, now
+                self._context, ledger, sequencer, refusals, handover, chutes, config, self.status, now
             )
         else:
             self._context.recorder.count("ledger_inherited")

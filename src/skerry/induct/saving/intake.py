@@ -16,6 +16,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.saving.amendments import Amendment, NewRoute
 from skerry.induct.saving.recent_writes import RecentWrites
+from skerry.induct.saving.refusals import Refusals
 from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes
 from skerry.ledger.replica import Replica
 from skerry.ledger.salts import is_another_scan
@@ -55,6 +56,7 @@ class Intake:
         context: NodeContext,
         ledger: Replica,
         sequencer: Sequencer,
+        refusals: Refusals,
         handover: HandoverControl,
         chutes: ChuteStates,
         config: InductConfig,
@@ -65,6 +67,7 @@ class Intake:
         self._recorder = context.recorder
         self._ledger = ledger
         self._sequencer = sequencer
+        self._refusals = refusals
         self._handover = handover
         self._chutes = chutes
         self._config = config
@@ -280,10 +283,14 @@ class Intake:
         return self._counted
 
     def _repeat(self, task: str, task_request: TaskRequest, scanned_at: float | None) -> TaskResponse | None:
-        """A parcel that is scanned again while its task waits is the same parcel. Later it has come anew."""
+        """A parcel that is scanned again while its task waits is the same parcel, and that scan is noted.
+
+        Any other scan after the parcel has left shows that it has come anew.
+        """
         if (row := self._ledger.committed.get(task)) is None:
             return None
-        has_come_anew = (row.picked or not row.open) and is_another_scan(row, scanned_at)
+        scan, is_rescan = f"{task}\nscanned at {scanned_at}", is_another_scan(row, scanned_at)
+        has_come_anew = is_rescan and (row.picked or not row.open) and not self._refusals.includes(scan)
         same = row.terms == Terms.of(task_request) and not has_come_anew
         if not same and not (row.adopted and row.terms.eject in task_request.route.chutes):
             floor = self._context.floor
@@ -292,6 +299,8 @@ class Intake:
                 return TaskResponse(StatusCode.INVALID, detail=fault)
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
+        if is_rescan and not self._refusals.note(scan):
+            return None
         return TaskResponse(StatusCode.SAVED if task in self._untold else StatusCode.OK, self._status(task))
 
     def _too_late(self, newest: str) -> TaskResponse | None:

@@ -9,6 +9,7 @@ refusals in it, and one that floods it gets 503 in place of more.
 
 An answer about a barcode's newest attempt refuses nothing, but it too says that no higher one is saved. Only
 the latest of those are *noted* here, since `recent_writes` covers the others for longer than a copy can take.
+A second scan of a waiting parcel is noted too, so that its repeat is not taken for the parcel's next visit.
 
 An evacuation refuses every submission that the silent station had yet to read. Nobody knows their barcodes,
 so for a while any barcode may be one of them.
@@ -59,7 +60,10 @@ class Refusals:
             self.include_any(now)
 
     def may_include(self, subject: str) -> bool:
-        return _digest(subject) in self._page_of or _ANY in self._page_of
+        return self.includes(subject) or _ANY in self._page_of
+
+    def includes(self, subject: str) -> bool:
+        return _digest(subject) in self._page_of
 
     def has_room(self, subject: str, client: str) -> bool:
         is_nearly_full = len(self._kept_until) >= REFUSALS_MAX - REFUSALS_MAX // 8

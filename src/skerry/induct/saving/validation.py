@@ -17,6 +17,7 @@ from skerry.model.tasks import (
 )
 
 PRIORITIES = range(10)
+_LEVEL_1_BYTES = 16  # of a requirement; 0.5.0 refuses even the repeat of a task with a longer one
 _NO_SUCH_CHUTE = "{}: the site's plan has no eject station {}"
 
 
@@ -55,9 +56,10 @@ def fault_in_route(route: Redirect) -> str | None:
 
 def fault_by_plan(route: Redirect, context: NodeContext) -> str | None:
     """Why no new parcel can be sent that way. A task that was saved earlier can still be repeated."""
-    return fault_in_chutes(route, route.chutes, context.floor) or context.capabilities.fault_in(
-        route.requires or ()
-    )
+    requires = route.requires or ()
+    if context.plan_port.protocol_level < 2 and not all(_is_text(one, _LEVEL_1_BYTES) for one in requires):
+        return f"requires: a name can have only {_LEVEL_1_BYTES} bytes until `skerry upgrade` has been run"
+    return fault_in_chutes(route, route.chutes, context.floor) or context.capabilities.fault_in(requires)
 
 
 def fault_in_chutes(route: Redirect, chutes: Iterable[NodeId], floor: Floor) -> str | None:

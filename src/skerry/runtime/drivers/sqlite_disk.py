@@ -35,7 +35,7 @@ from math import inf
 from pathlib import Path
 
 from skerry.model.errors import BadInput, RunFailed
-from skerry.model.ports import DISK_RESTORED, DiskError
+from skerry.model.ports import DISK_IN_USE, DISK_LOST, DISK_RESTORED, DiskError
 from skerry.runtime.drivers.restore_mark import RestoreMark, was_written_in_place
 from skerry.runtime.drivers.start_note import StartNote
 
@@ -109,7 +109,8 @@ class SqliteDisk:
         self._path, self._syncs_count, self._count_lags = path, syncs_count, count_lags
         self._synced_count, self._sync_count_at = 0, -inf
         self._failing, self._tried_at = False, -inf
-        self._is_counting = False
+        self._is_counting = self._is_on_trial = False
+        self._unwritten_note, identity = start_note, None
         self._slots = list(_SLOTS)  # the first may not have been synced
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -123,13 +124,15 @@ class SqliteDisk:
                 identity, has_entries = _value_of(self._db, _MARK_KEY), _has_entries(self._db)
                 self._mark = RestoreMark(path, identity, _commits_in(self._db), is_in_place=is_in_place)
                 starts = int.from_bytes(_value_of(self._db, _STARTS_KEY) or b"")
-                # An empty disk does not count, so that the right one can come back after a start by mistake.
-                self._starts = max(starts + 1, noted + has_entries)
+                self._starts = max(starts, noted)  # before this one
+                is_replacement = not has_entries or _value_of(self._db, DISK_LOST) is not None
+                self._is_on_trial = noted > 0 and is_replacement
                 if has_entries and (self._mark.shows_a_copy or starts < noted):
                     log.warning("disk_restored", extra={"path": str(path)})
                     self._found[DISK_RESTORED] = b""
-            with suppress(DiskError):
-                self._begin_counting()
+            if not (start_note and identity):  # another station's disk must not be judged by this note
+                with suppress(DiskError):
+                    self._begin_counting()
             self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
             hint = " (is this node running already?)" if _code_of(error) == sqlite3.SQLITE_BUSY else ""
@@ -168,7 +171,12 @@ class SqliteDisk:
         self._failing, self._tried_at = True, time.monotonic()
         if not self._is_counting:
             self._begin_counting()
-        self._write(changes)
+        if self._unwritten_note and changes and (DISK_IN_USE in changes or not self._is_on_trial):
+            self._write({**changes, _STARTS_KEY: (self._starts + 1).to_bytes(_COUNT_BYTES)})
+            self._unwritten_note.write(self._starts + 1)
+            self._unwritten_note = None
+        else:
+            self._write(changes)
         if self._mark and changes:
             self._mark.advance(self._commits)
         try:
@@ -224,8 +232,6 @@ class SqliteDisk:
         _sync_folder(self._path)
         self._write({_MARK_KEY: identity, _STARTS_KEY: self._starts.to_bytes(_COUNT_BYTES), **self._found})
         self._found = {}
-        if self._start_note:
-            self._start_note.write(self._starts)
         mark.remove_earlier()
 
     def _write(self, changes: Mapping[str, bytes | None]) -> None:

@@ -9,7 +9,11 @@ its key, which is in no bundle and no backup of its state. The note and the disk
     is there                     is empty      in place of one that was lost
     has counted more starts      has entries   an earlier one, and so no better than a backup
 
-The note is written after the disk, so a crash can only leave it behind, which raises no alarm.
+A start counts with its first change, which comes only once the disk's label has been checked or is part of
+it. The note is written after that commit, so a crash can only leave it behind, which raises no alarm.
+
+A disk in place of a lost one may be a mistake, so it is *on trial*: its start counts only with the first
+change that a client can act on (`DISK_IN_USE`). Until then the right disk can come back.
 """
 
 import logging
