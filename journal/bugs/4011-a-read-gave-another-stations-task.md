@@ -10,7 +10,7 @@ A read that named no `induct` and found nothing went on to every ledger that the
 That search is deleted. A read is about the station's own tasks unless it names another, as the manual has always said. A station with no belt answers 422 to a read that names none.
 
 ## Test
-`a_station_that_never_returns` in `tests/runtime/test_api.py`.
+`a_station_that_never_returns` in `tests/runtime/test_api.py`. The test of bug 1542 only ranked the answers of that search, and went with it.
 
 ## Cost
 A program that relied on the search has to add `induct=`. A 404 now takes one read, where it took up to seven.
