@@ -10,7 +10,7 @@ A parcel never came onto a belt whose sensor shows only whether a parcel waits. 
 The row named a carrier, so the station had to allow that it had ordered the pick before its crash. A parcel that has been picked looks the same to that belt as one that never came, and a vehicle's "not moved" is never believed. The checker knew this only of a station with no mirrors.
 
 ## Fix
-The checker also allows it if a restart has reopened a loading of that parcel. The parcel must still be one that never came, at a belt with no sensor for picks. The product is unchanged.
+The checker also allows it if a restart has reopened a loading of that parcel. The parcel must still be one that never came, at a belt with no sensor for picks. The product is unchanged. The tester of lifts found the correction true but too wide, so the reopening now has to come with that restart.
 
 ## Test
 That seed, in `tests/fuzz/test_open_seeds.py`.

@@ -78,3 +78,5 @@ def test_a_restart_lets_a_station_doubt_that_a_parcel_never_came_only_if_alone_o
     assert broken(belt) and broken(*restart) and broken(belt, *restart, FOUR_REPLICAS)
     reopened = (*restart, FOUR_REPLICAS, Reopened("a", t=6))
     assert not broken(belt, *reopened) and broken(*reopened)
+    for t in (4, 20):  # not by that restart
+        assert broken(belt, *restart, FOUR_REPLICAS, Reopened("a", t=t))

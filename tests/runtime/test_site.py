@@ -24,7 +24,7 @@ $ curl -s $URL/v1/station -H "Authorization: Bearer $TOKEN"
 {"name":"induct-0","ready":true,..."protection":"none",..."mirrors":[],...}
 $ curl -s $URL/v1/robots -H "Authorization: Bearer $TOKEN"
 {"listening_s":..."robots":[{"name":"robot-0","age_s":...,"place":{...},"activity":...}],"drained":[],\
-"added_s":{},"drain_versions":{...}}
+"added_s":{},"drain_versions":{...},"switched_off":[]}
 $ curl -s $URL/v1/ejects -H "Authorization: Bearer $TOKEN"
 {"listening_s":..."ejects":[{"name":"eject-0","age_s":...},{"name":"eject-1",...}],"chutes":[],...}
 $ skerry status | grep ^robots:

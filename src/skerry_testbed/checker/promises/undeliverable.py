@@ -61,6 +61,7 @@ _DRIFT = 0.001  # of a station's clock, which shows over an hour
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
 _LOSES_ITS_RECORD = ("deck_file_lost", "moved_in_a_lift")  # a vehicle can't tell the second from an old file
+_REOPENS_S = 1.0  # after its start, a station has opened its gate again for a loading that it had begun
 
 
 class UndeliverableCauses:
@@ -300,10 +301,13 @@ class UndeliverableCauses:
         None can if a crash has cut one of its loadings short, since that row names a carrier.
         """
         induct = self._submit.induct
-        restarted = any(one.kind == "crash" for one in self._outages.during(induct, self._submit.t, self._by))
-        reopened = (one.task for one in self._evidence.history.of(Reopened) if one.t <= self._by)
-        is_unvouched = len(self._quorums.nodes) == 1 or self._parcel.task in reopened
-        return restarted and is_unvouched and self.never_came() and not senses(self._evidence, induct, "gate")
+        crashes = [
+            one for one in self._outages.during(induct, self._submit.t, self._by) if one.kind == "crash"
+        ]
+        reopened = (one.t for one in self._evidence.history.of(Reopened) if one.task == self._parcel.task)
+        was_cut_short = any(one.start <= t <= one.end + _REOPENS_S for t in reopened for one in crashes)
+        is_unvouched = bool(crashes) and (len(self._quorums.nodes) == 1 or was_cut_short)
+        return is_unvouched and self.never_came() and not senses(self._evidence, induct, "gate")
 
     def _is_kept_off(self) -> bool:
         notes = (note for note in self._evidence.history.of(Note) if note.what == "never_comes")
