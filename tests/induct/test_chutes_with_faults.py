@@ -8,7 +8,8 @@ from skerry.model.node_names import name_of
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer.hardware import Lift
 from tests.induct.chute_site import FAR, MIDDLE, NEAR, ChuteSite
-from tests.induct.fake_site import EJECT, FIRST
+from tests.induct.fake_site import EJECT, FIRST, HOME
+from tests.induct.test_fifo_belt import FifoSite
 from tests.runtime import transfer_site
 
 
@@ -98,7 +99,7 @@ def test_a_chute_that_was_only_down_is_not_blamed_when_it_is_back():
     assert fault_of(site) == ""
 
 
-def site_where_drops_fail(monkeypatch, fails, **more):
+def site_where_drops_fail(monkeypatch, fails, kind=transfer_site.Site, **more):
     """`fails` is given the robot and the station of each drop."""
 
     class Vehicle(transfer_site.Vehicle):
@@ -107,7 +108,7 @@ def site_where_drops_fail(monkeypatch, fails, **more):
             return super().pursue(aim, now)
 
     monkeypatch.setattr(transfer_site, "Vehicle", Vehicle)
-    return transfer_site.Site(monkeypatch, give_up_s=270.0, withhold_s=60.0, **more)
+    return kind(monkeypatch, give_up_s=270.0, withhold_s=60.0, **more)
 
 
 def robots_faults(site):
@@ -151,3 +152,74 @@ def test_a_broken_lift_is_laid_to_its_robot_and_leaves_the_chute_in_service(monk
     site.start(1)
     site.submit("Q")
     assert site.follow("Q") == ["delivered"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_gate_s_time_counts_only_from_the_end_of_an_emergency_stop(restarts):
+    """Bug 4470. The gates may open some time after the vehicles can drive."""
+    site = ChuteSite()
+    site.vehicles[0].halted = True
+    site.vehicles[0].report()
+    shut_the_gate(site)
+    site.run(30)
+    site.sort("p", NEAR)
+    site.run(650)
+    site.vehicles[0].halted = False
+    site.vehicles[0].report()
+    if restarts:
+        site.restart(HOME)
+    site.run(60)
+    assert site.outcome("p") == "waiting"
+    site.run(600)
+    assert site.outcome("p") == "chute_full"
+
+
+def fifo_site_with_a_shut_gate(monkeypatch, *, is_stopped):
+    """The stopped robot is at no dock, so only its reports tell of the stop."""
+    site = FifoSite(monkeypatch, give_up_s=270.0, withhold_s=60.0, standstill_max_s=300.0)
+    if is_stopped:
+        site.call(HOME, lambda node, now: setattr(node.telemetry, "stop_reported_at", now + 1000))
+    site.hardware[EJECT].driver.is_clear = lambda: False
+    site.put_on(["P"])
+    return site
+
+
+def test_a_belt_s_head_is_diverted_for_a_shut_gate(monkeypatch):
+    site = fifo_site_with_a_shut_gate(monkeypatch, is_stopped=False)
+    site.run(50)
+    assert site.read("P") == "chute_full"
+
+
+def test_an_emergency_stop_puts_that_diversion_off_by_no_more_than_its_limit(monkeypatch):
+    """Bug 4470."""
+    site = fifo_site_with_a_shut_gate(monkeypatch, is_stopped=True)
+    site.run(300)
+    assert site.read("P") == "waiting"
+    site.run(50)
+    assert site.read("P") == "chute_full"
+
+
+def test_one_robot_s_failed_drop_diverts_no_head(monkeypatch):
+    """Bug 4471."""
+    site = site_where_drops_fail(monkeypatch, lambda robot, station: robot == 0, kind=FifoSite)
+    site.put_on(["P"])
+    site.start(0)
+    site.run(120, until=lambda: site.nodes[HOME]._chutes.is_blocked(EJECT))
+    site.put_on(["Q"])
+    site.run(20)
+    assert fault_of(site, EJECT).startswith("drops fail there") and site.read("Q") == "waiting"
+
+
+def test_a_gate_need_not_be_clear_during_a_slow_drop(monkeypatch):
+    """Bug 4472."""
+    is_slow = True
+    site = site_where_drops_fail(monkeypatch, lambda robot, station: is_slow, kind=FifoSite)
+    site.put_on(["P"])
+    site.start(0)
+    site.run(60, until=lambda: site.nodes[EJECT]._unloading.doubts)
+    site.hardware[EJECT].driver.is_clear = lambda: not is_slow
+    site.put_on(["Q"])
+    site.run(50)
+    assert (site.places["P"], fault_of(site, EJECT)) == (0, "")
+    is_slow = False
+    assert site.follow("P", "Q") == ["delivered"] * 2

@@ -4,6 +4,8 @@ A chute that is full or drained is *blocked*. Its eject station tells every indu
 once, and again every few seconds while it is blocked or busy (`eject/chute_state.py`). A chute counts as
 blocked until it says otherwise, and is asked if its news is late, also by way of a mirror. Wrong knowledge
 here costs only time, since the chute itself refuses to unload while it is blocked.
+
+A chute with a fault counts as full, but is given up on only for the time that `_counted_s` allows.
 """
 
 from collections.abc import Callable, Collection, Sequence
@@ -90,6 +92,7 @@ class ChuteStates:
         self._backoff = Backoff(*_TELL_AGAIN_S)
         self._registry_revision = -1
         self._tell_at = -inf
+        self._stopped_until = inf  # the end of the last emergency stop, which may have lasted until the start
         self.revision = 0
         """Rises whenever a chute may have become blocked, silent, free or out of service."""
 
@@ -175,6 +178,9 @@ class ChuteStates:
             self._silent ^= {chute}
             self.revision += 1
 
+    def note_stop(self, now: float, *, is_stopped: bool) -> None:
+        self._stopped_until = inf if is_stopped else min(self._stopped_until, now)
+
     def tell_of_complaint(self, chute: NodeId) -> None:
         """A carrier has just found it silent. If it hears of that, only its dock link may have failed."""
         if self._context.floor.has(chute):
@@ -244,11 +250,25 @@ class ChuteStates:
         """Only by the chute's own word, said lately and after that time: it may have been emptied."""
         if not self.says_blocked(chute) or (heard := self._heard[chute]).at < since:
             return False
-        return heard.state.blocked_s >= self._config.chute_full_s
+        return self._counted_s(heard) >= self._config.chute_full_s
+
+    def _counted_s(self, heard: _Heard) -> float:
+        """For how long a chute has been blocked, as far as that counts against its parcels.
+
+        An emergency stop may shut every gate, so a fault counts from the stop's end, up to the stop's limit.
+        """
+        blocked_s = heard.state.blocked_s
+        if not heard.state.fault:
+            return blocked_s
+        since_the_stop_s = min(blocked_s, heard.at - self._stopped_until)
+        return max(0.0, since_the_stop_s, blocked_s - self._config.standstill_max_s)
 
     def confirm_blocked(self, row: Row) -> bool:
         """Whether its chute has just said that it is blocked, as has each other that isn't silent. It asks
-        those that have not, so call it again within a second."""
+        those that have not, so call it again within a second.
+
+        A chute that rests after a fault may be sound, so a fault has to have counted for `blocked_head_s`.
+        """
         floor, since = self._context.floor, self._wire.now - _JUST_NOW_S
         chutes = [
             one for one in row.chutes if floor.has(one) and (one == row.eject or one not in self._silent)
@@ -256,7 +276,10 @@ class ChuteStates:
         unheard = [chute for chute in chutes if chute not in self._heard or self._heard[chute].at < since]
         for chute in unheard:
             self.ask(chute)
-        return not unheard and all(map(self.is_blocked, chutes))
+        if unheard or not all(map(self.is_blocked, chutes)):
+            return False
+        faulty = (self._heard[chute] for chute in chutes if self.fault_of(chute))
+        return all(self._counted_s(heard) >= self._config.blocked_head_s for heard in faulty)
 
     def load_of(self, chute: NodeId) -> float:
         return self._heard[chute].state.load if chute in self._heard else 0.0

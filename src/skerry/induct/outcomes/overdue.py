@@ -161,7 +161,7 @@ class OverdueTracker:
                     self._end_dropped(row)
                 elif self._is_left_behind(row):
                     self._end_left_behind(row, now)
-                elif not (halted and self._chutes.fault_of(row.eject)):  # a stop may shut every gate
+                else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in () if self._is_paused else in_vain.items():
