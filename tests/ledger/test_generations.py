@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from skerry.induct.roles.ledger_roles import Primary
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode, TaskRequest
@@ -396,7 +397,12 @@ class TestRetirement:
         site = FakeSite(8, robots=0)
         site.submit("p")
         self.retire(site, HOME)
-        site.run(1)
+        heir = site.nodes[A]._held[HOME]
+        for _ in range(1000):  # it dies as soon as it is in office, since it would decide at once
+            if isinstance(heir.role, Primary):
+                break
+            site.run(0.001)
+        assert isinstance(heir.role, Primary)
         site.crash(A)
         assert site.outcome("p", B) == "waiting" and all_take_tasks(site, "q")
         site.run(60)
