@@ -7,10 +7,10 @@ It was found by the tester of defaults and records. One of two stations was an h
 The fix of 4014 took the later of the middle two clocks.
 
 ## Fix
-The archive's own clock decides between the middle two. So it takes two wrong clocks to mislead it.
+At first the archive's own clock decided between the middle two, which left [4474](4474-the-archives-clock-was-a-stations-too.md). That has the fix.
 
 ## Test
-`test_one_wrong_clock_is_outvoted` in `tests/archive/test_true_figures.py`.
+That of 4474.
 
 ## Cost
 None.

@@ -3,6 +3,7 @@
 import csv
 import io
 import sqlite3
+from contextlib import nullcontext
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
@@ -13,7 +14,7 @@ from skerry.archive import file, find_archived
 from skerry.archive.file import ms_of
 from skerry.archive.retention import DAY_MS
 from skerry.archive.writer import writing
-from skerry.client.transport import _middle_of
+from skerry.client.hub_time import HubTime
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.tasks import State
 from tests.archive.records import DAY, HOUR, NOON, SECOND, query, run, store, task
@@ -86,11 +87,25 @@ def test_a_gap_and_the_time_that_was_read_go_by_the_stations_clocks(tmp_path, mo
     assert pruned_ms - 600_000 < min(to_ms, read_to_ms) <= max(to_ms, read_to_ms) <= file.now_ms() + 1
 
 
-@pytest.mark.parametrize("errors", [(0, 1), (-1, 0), (0, 0, 1), (0, 0, 1, 1)])
-def test_one_wrong_clock_is_outvoted(errors):
-    """Bug 4261."""
-    now = datetime.now(UTC)
-    assert abs(_middle_of([now + error * HOUR for error in errors]) - now) < HOUR / 2
+@pytest.mark.parametrize(
+    ("errors", "is_read_on"), [((0, 1), False), ((-1, 0), False), ((0, 0, 1), True), ((-1, 0, 0), True)]
+)
+def test_a_wrong_clock_is_outvoted_or_else_no_time_counts_as_read(tmp_path, monkeypatch, errors, is_read_on):
+    """Bugs 4261 and 4474. The errors are those of the stations' clocks, in hours."""
+    of, path, read_to = HubTime.of, tmp_path / "archive.db", "SELECT max(read_to_ms) FROM stations"
+    with scripted_hub(tmp_path, 2) as hub:
+        once = path, "archive", "--once", "--site", tmp_path
+        run(*once)
+        ((before_ms,),), began_ms = query(path, read_to), file.now_ms()
+        with monkeypatch.context() as patch:
+            patch.setattr(HubTime, "of", lambda times: of([times[0] + error * HOUR for error in errors]))
+            hub.end_tasks(1)
+            with nullcontext() if is_read_on else pytest.raises(RunFailed, match="clocks disagree"):
+                run(*once)
+            assert (query(path, read_to) != [(before_ms,)]) is is_read_on
+        run(*once)
+    ((first_ms, last_ms),) = query(path, "SELECT min(at_ms), max(at_ms) FROM tasks")
+    assert began_ms - 1000 <= first_ms <= last_ms <= file.now_ms() + 1000
 
 
 @pytest.mark.parametrize(

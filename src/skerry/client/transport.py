@@ -14,7 +14,7 @@ A task is changed at its station. Once that is retired, it is changed at the *he
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from functools import partial
 from http import HTTPStatus
 from math import inf
@@ -24,6 +24,7 @@ from urllib.parse import quote
 
 from skerry.api_schema import Ledger, Station
 from skerry.client.connections import ATTEMPT_S, Connections, Sent
+from skerry.client.hub_time import HubTime
 from skerry.client.replies import (
     NO_ANSWER,
     TURNED_AWAY,
@@ -59,7 +60,7 @@ class HeldLedgers(NamedTuple):
     never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
     all_answer: bool = False
     replicas: Sequence[Ledger] = ()  # as each station that answers has them
-    time: datetime | None = None  # by the middle one of their clocks, as the survey ended
+    time: HubTime | None = None  # as the survey ended
 
 
 class Transport(Connections):
@@ -385,7 +386,7 @@ class Transport(Connections):
             never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
             all_answer=not silent,
             replicas=[ledger for station in stations for ledger in station.ledgers],
-            time=_middle_of(times),
+            time=HubTime.of(times),
         )
 
     def all_inducts(self) -> tuple[list[str], list[str]]:
@@ -433,9 +434,3 @@ def _quoted(text: str) -> str:
 def _subject(path: str, body: Mapping[str, object] | None = None) -> str:
     """What a request is about: its path without the query. That of a submission is its task's path."""
     return (task_path(str(body["id"])) if body and "id" in body else path).partition("?")[0]
-
-
-def _middle_of(times: Sequence[datetime]) -> datetime | None:
-    """Of the stations' clocks. This computer's only decides between the middle two."""
-    clocks = sorted(times if len(times) % 2 else [*times, datetime.now(UTC)])
-    return clocks[len(clocks) // 2] if times else None

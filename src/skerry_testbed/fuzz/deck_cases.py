@@ -25,6 +25,7 @@ from skerry_testbed.world.hardware import Sensors
 
 DECK_SEEDS = range(1_200_000_000, 1_300_000_000)
 
+_GIVEN_UP = ("hasty", "unconfirmed", "given up")
 _OWED = ("no outcome", "lost", "not final", "twice", "misnamed")
 _TAKEN_OFF_S = 120.0
 _CAME = "came on with another"
@@ -37,13 +38,16 @@ def with_deck_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
 
 
 def owed(violations: Sequence[Violation], history: History) -> Iterator[Violation]:
-    """A struck parcel's task still ends, once and for all, and reads `delivered` only if it was.
-    It goes down a wrong chute only if it lay on top of another."""
+    """A struck parcel may be given up. One that came on with another has also left its belt with no order,
+    and unknown to its station. Neither ever reads `delivered` unless it was."""
     notes = [note.fields for note in history.of(events.Note) if note.what == "struck"]
     struck, seconds = {one["task"] for one in notes}, {one["task"] for one in notes if one["how"] == _CAME}
     for one in violations:
-        is_astray = one.clause == "wrong chute" and one.task not in seconds
-        if one.task not in struck or one.clause in _OWED or is_astray or "read as delivered" in one.story:
+        is_given_up = one.task in struck and one.clause in _GIVEN_UP
+        is_unordered = (
+            one.task in seconds and one.clause not in _OWED and "read as delivered" not in one.story
+        )
+        if not (is_given_up or is_unordered):
             yield one
 
 
