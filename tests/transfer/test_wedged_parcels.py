@@ -6,6 +6,7 @@ from skerry.model.task_id import barcode_of
 from skerry.transfer.hardware import Lift
 from tests.drivers import test_blind_hardware
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -58,3 +59,14 @@ def test_the_same_robot_gets_the_other_parcels_first_and_then_tries_again(monkey
     assert site.follow("P", for_s=40) == ["delivered"]
     wedged.clear()
     assert site.follow("W") == ["delivered"]
+
+
+@known_issue(4295, "one jammed belt puts every robot out of service")
+def test_a_belt_at_which_every_pick_fails_leaves_a_robot_for_the_others(monkeypatch):
+    site = site_where(monkeypatch, lambda robot, parcel: True, robots=2)
+    for parcel in "ABCDE":
+        site.submit(parcel)
+    faults = [vehicle.driver.fault for vehicle in site.vehicles.values()]
+    site.run(600)
+    assert {robot for robot, _ in site.tried} == {0, 1}
+    expect(not all(fault() for fault in faults), "both robots have given up")

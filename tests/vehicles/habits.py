@@ -34,8 +34,9 @@ class OmitsEmptyLoads(Agv):
         return super().loads() or None
 
 
-@habit
 class SensorLags(Agv):
+    """By more than a sensor may, so that its drops look like those of a parcel that sticks and falls."""
+
     lag_s = 5.0
 
     def loads(self):
@@ -45,6 +46,11 @@ class SensorLags(Agv):
     def end_lift(self, action):
         self.was_aboard = self.aboard
         super().end_lift(action)
+
+
+@habit
+class SensorLagsALittle(SensorLags):
+    lag_s = 2.8
 
 
 class AlwaysEmpty(Agv):

@@ -60,6 +60,15 @@ def test_a_vehicle_with_a_habit_delivers_through_a_kill_of_its_robot(monkeypatch
 
 
 @EACH_VERSION
+def test_one_whose_sensor_lags_too_long_carries_its_parcels_but_proves_no_delivery(monkeypatch, version):
+    site = site_with(monkeypatch, having(habits.SensorLags, version=version))
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.kill_the_robot()
+    assert site.follow("P", "Q", for_s=400) == ["unconfirmed"] * 2
+    assert [site.places[one] for one in "PQ"] == ["eject-0"] * 2
+
+
+@EACH_VERSION
 @pytest.mark.parametrize("habit", [habits.ForgetsCancelledOrders, habits.ForgetsEndedOrders])
 @pytest.mark.parametrize("finishes", [(), (habits.FinishesCancelledLifts,)])
 @pytest.mark.parametrize("lifts_before", [1, 2])

@@ -125,7 +125,8 @@ def test_no_history_gives_a_false_delivery_and_each_sound_one_a_true_one(says_fi
     for history in filter(None, histories(World(), LONGEST, says_finished=says_finished)):
         driver, names, last = Driver(omits_loads), [name for name, _ in history], history[-1][1]
         for name, world in history:
-            driver.hear(world, 11 if name == "waits" else 0.2)
+            for after_s in (2, 2) if name == "waits" else (0.2,):  # a sensor catches up within its lag
+                driver.hear(world, after_s)
         for _ in range(2):
             driver.hear(last._replace(is_shown=last.parcel == "aboard"), 2)
         assert driver.answer != "delivered" or last.parcel == "chute", names

@@ -276,6 +276,26 @@ def test_a_parcel_that_falls_off_leaves_no_doubt_of_one_whose_name_is_shown(sett
     assert rig.at_the_chute().deliver("B") == bool(deliverable)
 
 
+@pytest.mark.parametrize(("settings", "deliverable"), [({"load_id_is_barcode": True}, ["B"]), ({}, [])])
+def test_nor_does_one_that_falls_in_a_drop_that_fails(settings, deliverable):
+    """Bug 4296."""
+
+    def loads(agv):
+        return [{"loadPosition": name, "loadId": load} for name, load in agv.on.items()]
+
+    def end_lift(agv, action):
+        if action["actionType"] == "pick" or "front" not in agv.on:
+            return TwoDecks.end_lift(agv, action)
+        del agv.on["front"]
+        agv.lift = None
+        return agv.mark(action, "FAILED")
+
+    rig = AgvRig(variant(loads=loads, end_lift=end_lift), **settings).pick("A", "B")
+    assert not rig.at_the_chute().deliver("A")
+    rig.run(10)
+    assert rig.deliverable() == deliverable
+
+
 @pytest.mark.parametrize(
     "limits", [{"maxStringLens": {"loadIdLen": 3}}, {"maximumStringLengths": {"maximumLoadIdLength": 3}}]
 )

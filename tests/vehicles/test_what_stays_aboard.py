@@ -2,11 +2,13 @@
 
 import pytest
 
+from skerry.model.equipment import Equipment
 from tests.induct.fakes import HOME
+from tests.induct.stand_attendant import stop_of
 from tests.lif.layouts import triangle
 from tests.vehicles import habits
 from tests.vehicles.habits import having
-from tests.vehicles.rigs import Wired
+from tests.vehicles.rigs import AgvSite, Wired
 from tests.vehicles.test_factsheets_and_states import actions
 from tests.vehicles.test_gaps_and_dates import outcome_after
 from tests.vehicles.test_habits_on_a_site import site_with
@@ -47,6 +49,38 @@ def test_nor_is_one_that_a_person_takes_off_after_it_has_stuck(monkeypatch):
     assert site.follow("P", for_s=400) == ["unconfirmed"]
 
 
+@pytest.mark.parametrize("states", ["come", "are queued", "come only for events"])
+@pytest.mark.parametrize(("shown_s", "outcome"), [(2.5, "delivered"), (4.5, "unconfirmed")])
+def test_a_load_that_outlasts_the_sensors_lag_and_then_goes_has_fallen(monkeypatch, states, shown_s, outcome):
+    """Bug 4290."""
+    site = in_its_drop(monkeypatch, *[habits.IgnoresRequests] * (states == "come only for events"))
+    agv, publish, queued = site.agv, site.agv.publish, []
+    if states == "are queued":
+        agv.publish = lambda *message: queued.append(message)
+    agv.mark(agv.lift[0], "FINISHED")
+    agv.lift, site.places["P"] = None, "eject-0" if outcome == "delivered" else 0
+    site.run(shown_s)
+    agv.aboard, site.places["P"] = 0, "eject-0" if outcome == "delivered" else "floor"
+    site.run(0.1)
+    agv.publish = publish
+    for message in queued:
+        publish(*message)
+    assert site.follow("P", for_s=400) == [outcome]
+
+
+@pytest.mark.parametrize("fault", [AgvSite.kill_the_robot, AgvSite.cut_the_link, AgvSite.take_it_in_hand])
+def test_a_drop_at_a_reject_lane_that_is_cancelled_is_made_again(monkeypatch, fault):
+    """Bug 4291. The parcel has slid off the sensor, and the vehicle asserts that it gets no second load."""
+    site = site_with(monkeypatch, having(settings=WITH_SENSOR), "P")
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.agv.loads = lambda: [{}] * (site.places.get("Q") == 0)
+    site.run(100, lambda: site.agv.lift)
+    fault(site)
+    site.submit("Q")
+    site.run(100, lambda: site.places["Q"] != "stand")
+    assert site.agv.lifts == [("pick", "induct-0"), ("drop", "reject"), ("pick", "induct-0")]
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 def test_two_loads_on_one_deck_go_down_no_chute(monkeypatch, is_late):
     """Bug 4002. A person takes one off while the robot is down, and nothing shows which."""
@@ -61,6 +95,17 @@ def test_two_loads_on_one_deck_go_down_no_chute(monkeypatch, is_late):
     site.agv.aboard = 1
     site.run(30)
     assert site.places["P"] == "reject"
+
+
+@pytest.mark.parametrize("late_s", [0.5, 2.8])
+def test_a_second_load_that_is_listed_late_stops_a_blind_stand(monkeypatch, late_s):
+    """Bug 4292."""
+    site = site_with(monkeypatch, having(settings=WITH_SENSOR), "PQR", equipment=Equipment(belt="fifo"))
+    site.run(60, lambda: site.agv.aboard)
+    site.run(late_s)
+    site.agv.aboard += 1
+    site.run(60)
+    assert stop_of(site) and site.wired.pilot.fault() == "load_sensor"
 
 
 @pytest.mark.parametrize("is_overruled", [False, True])

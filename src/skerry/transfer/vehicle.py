@@ -407,7 +407,7 @@ class ChassisVehicle:
         waits_s = end.unshown_pick_waits_s if sensor.loaded is None else 0.0
         if sensor.loaded is not False and deck_checks.awaits_a_barcode(deck, lift, pose):
             waits_s = max(waits_s, _BARCODE_S)
-        if pose.done and self._unshown_s < waits_s:
+        if pose.done and (self._unshown_s < waits_s or end.may_yet_show_a_second_load(pose)):
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and deck_checks.has_ended_well(deck, lift, pose):
             self._end_well(lift, pose)

@@ -218,6 +218,12 @@ class VehicleEnd:
             return LIFT_PATIENCE_S
         return SENSOR_LAG_S if self._follower and self._follower.go.has_a_rival else 0.0
 
+    def may_yet_show_a_second_load(self, pose: Pose) -> bool:
+        """After a pick at a blind stand. That goes on once the pick has ended, and would then be shifted."""
+        deck = self._file.deck
+        picks_by_order = deck.lift is not None and deck.lift.action == "pick" and deck.goes_by_order
+        return picks_by_order and bool(pose.load_lag_s and pose.loaded) and not self._is_read_here
+
     def note_whether_it_stands(self, pose: Pose) -> None:
         """Called with each new pose, since the age of its reading is true only at that time.
 

@@ -52,7 +52,7 @@ from skerry.transfer.hardware import SENSOR_LAG_S, Aim, Lift
 
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
 _PROOF_WITHIN_S = 35.0  # a vehicle has to report every 30 s
-_STUCK_S = 10.0  # a load that is shown so long after its drop has stayed aboard, whatever takes it off later
+_REPORT_S = 1.0  # a vehicle may take so long to report what its sensor shows
 _BRAKING_M = 0.3  # how far a vehicle may still go once it is held in a lift
 _MOST_IN_DOUBT = 3  # with no good pick in between; all the lifts of one parcel count as one
 _FINISHED_KEPT = 64
@@ -85,6 +85,7 @@ class _Attempt:
     position: int | None  # None if an earlier incarnation has ordered it, and the deck's file doesn't tell
     stage: Stage
     since: float
+    since_clock_s: float | None = None  # `since`, by the vehicle's own clock
     shown_before: str = ""  # the id of the order that the vehicle had
     is_sensed: bool = False  # `loads` has borne it out, or can't tell
     is_timed: bool = True  # no upset hides when it ended, and so how long the sensor took
@@ -98,8 +99,11 @@ class _Attempt:
     first_ordered_at: float = -inf  # under this id; a state that shows the id is no older
     ordered_at: float = -inf
     step: Step = Step.UNBEGUN
+    is_kept: bool = False  # the last state showed it ended, with a load on its position
     was_let_go: bool = False  # it is a fumbled pick, and the robot has since been told that with another aim
     is_wanted_anew: bool = False  # and has then asked for it again, which only its station's word allows
+    was_interrupted: bool = False  # by a cancel, a stop or a restart, or it may have been
+    has_failed_by_itself: bool = False  # the vehicle said so before any such interruption
 
 
 _UNFINISHED = (Stage.FAILED, Stage.UPSET)
@@ -241,7 +245,9 @@ class Lifts:
         has_a_gap = self._was_away or previous is None or state.header_id != previous.header_id + 1
         was_pushed = self._was_pushed(previous, state, has_a_gap=has_a_gap)
         self._note_return(previous, state, now, has_a_gap=has_a_gap)
-        is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
+        is_interrupted = self._is_upset or previous is None or _is_interrupted(previous, state)
+        has_new_errors = previous is not None and not {*state.errors} <= {*previous.errors}
+        is_upset, self._is_upset = is_interrupted or has_new_errors, False
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
             self.latest = state.own_lift
             is_new = self._attempt is None or self._attempt.action_id != state.order_id
@@ -254,15 +260,19 @@ class Lifts:
         if attempt := self._attempt:
             attempt.was_pushed |= was_pushed
             attempt.was_left_aside |= was_pushed and not state.is_stopped
+            attempt.was_interrupted |= is_interrupted or state.is_held
+            has_failed = _status_of(attempt, state) in ("FAILED", "RETRIABLE")
+            attempt.has_failed_by_itself |= has_failed and not attempt.was_interrupted
             is_read = self._polling.read_up_to >= attempt.since + _SETTLE_S
             stage = _next_stage(attempt, state, now, is_upset=is_upset, is_read=is_read)
             if stage is not attempt.stage:
-                attempt.stage, attempt.since = stage, now
+                attempt.stage, attempt.since, attempt.since_clock_s = stage, now, state.clock_s
                 if attempt.picks and stage is Stage.FINISHED:
                     self._doubts.clear()
             loaded = state.has_a_load_on(attempt.position)
             attempt.is_load_undated &= not (loaded and self._polling.made_at >= attempt.first_ordered_at)
             attempt.step = _next_step(attempt, state, now, has_a_gap=has_a_gap)
+            attempt.is_kept = bool(loaded) and stage in (Stage.FINISHED, Stage.GONE)
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
         self._note_the_drop(state)
@@ -340,7 +350,8 @@ class Lifts:
 
     def is_done(self, lift: Lift, state: State) -> bool:
         """A sensor that is not trusted doesn't spare the vehicle its drop at a reject lane. Some vehicles
-        fail a drop of nothing, and for them a sensor that `load_sensor` vouches for has the last word."""
+        fail a drop of nothing, and for them a sensor that `load_sensor` vouches for has the last word. A drop
+        that was interrupted has not been tried."""
         if lift.delivers:
             return (drop := self._drop_of(lift)) is not None and drop.has_delivered
         stage = self.stage_of(lift)
@@ -348,7 +359,8 @@ class Lifts:
             return stage is Stage.FINISHED
         if lift.action == "pick":
             return loaded
-        is_spared = not lift.is_forced or (self._has_sensor and stage is Stage.FAILED)
+        was_tried = stage is Stage.FAILED and self._attempt is not None and self._attempt.has_failed_by_itself
+        is_spared = not lift.is_forced or (self._has_sensor and was_tried)
         return not loaded and (stage in (Stage.FINISHED, Stage.GONE) or (is_spared and self._trusts_sensor))
 
     def stage_of(self, lift: Lift) -> Stage | None:
@@ -501,14 +513,17 @@ def _has_forgotten_all(previous: State, state: State) -> bool:
     return not state.order_id and listed.isdisjoint(one.action_id for one in previous.actions)
 
 
-def _is_upset(previous: State, state: State) -> bool:
+def _is_interrupted(previous: State, state: State) -> bool:
     cancels = [
         {one.action_id for one in each.own(Kind.CANCEL) if not one.is_open} for each in (previous, state)
     ]
     was_in_hand = not (previous.is_automatic and state.is_automatic)
     is_cancelled = state.is_doing(Kind.CANCEL) or not cancels[1] <= cancels[0]
-    has_new_errors = not {*state.errors} <= {*previous.errors}
-    return _has_restarted(previous, state) or is_cancelled or was_in_hand or has_new_errors
+    return _has_restarted(previous, state) or is_cancelled or was_in_hand
+
+
+def _status_of(attempt: _Attempt, state: State) -> str:
+    return next((one.action_status for one in state.actions if one.action_id == attempt.action_id), "")
 
 
 def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, is_read: bool) -> Stage:
@@ -530,18 +545,28 @@ def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, 
     return Stage.UPSET if is_upset else Stage.GONE
 
 
+def _has_outlasted_the_lag(attempt: _Attempt, state: State, now: float) -> bool:
+    """Whether the load was shown for longer after the lift's end than a sensor lags. It counts as shown until
+    a state says otherwise. Queued states arrive all at once, so the vehicle's clock may add to the doubt."""
+    ended_s = now - attempt.since
+    if attempt.since_clock_s is not None and (clock_s := state.clock_s) is not None:
+        ended_s = max(ended_s, clock_s - attempt.since_clock_s)
+    if state.has_a_load_on(attempt.position):
+        return ended_s >= SENSOR_LAG_S
+    return attempt.is_kept and ended_s >= SENSOR_LAG_S + _REPORT_S
+
+
 def _next_step(attempt: _Attempt, state: State, now: float, *, has_a_gap: bool) -> Step:
     """For the table in `drops.py`. The attempt has this state's stage already."""
     step, loaded = attempt.step, state.has_a_load_on(attempt.position)
     if attempt.stage in (Stage.FINISHED, Stage.GONE):
-        lag_s = SENSOR_LAG_S if state.is_held else _STUCK_S
-        if step is Step.STUCK or (loaded and now >= attempt.since + lag_s):
+        if step is Step.STUCK or _has_outlasted_the_lag(attempt, state, now):
             return Step.STUCK
         if attempt.stage is Stage.FINISHED:
             return Step.FINISHED
         has_run = step is Step.UNLISTED or (step is Step.RUNNING and not has_a_gap)
         return Step.UNLISTED if has_run and loaded is not None else Step.FAILED
-    status = next((one.action_status for one in state.actions if one.action_id == attempt.action_id), "")
+    status = _status_of(attempt, state)
     if attempt.stage in _UNFINISHED or status == "RETRIABLE":
         return Step.FAILED
     if status == "RUNNING" or (not status and step is Step.RUNNING and not has_a_gap):

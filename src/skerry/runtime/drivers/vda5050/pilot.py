@@ -339,6 +339,9 @@ class Pilot:
             if is_first and verdict is Verdict.WAIT:  # the deck's file is judged by the first pose
                 self._cell = None
                 return None, diagnosis.of_its_mode(state)
+            has_names = self._config.unique_load_ids or self._config.load_id_is_barcode
+            if verdict is Verdict.IN_DOUBT and has_names and isinstance(aim, Lift) and aim.delivers:
+                pose = replace(pose, positions=self._positions.named_beside(aim, state))
             return replace(pose, restarted=verdict is Verdict.IN_DOUBT), diagnosis.of_its_mode(state)
         if not self._may_move:
             pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state, now)

@@ -58,6 +58,12 @@ class Positions:
             for position in range(len(self._names))
         )
 
+    def named_beside(self, drop: Lift, state: State) -> tuple[Sensed, ...]:
+        """While a drop is in doubt, an empty position proves nothing. A name on another still counts."""
+        unread = self.sensed(None)
+        pairs = enumerate(zip(self.sensed(state) or unread, unread, strict=True))
+        return tuple(one if one.load_id and n != drop.position else blind for n, (one, blind) in pairs)
+
     def obstacles(self, sheet: Factsheet) -> Iterator[str]:
         listed = list(map(str, sheet.load_specification.load_positions))
         for name in self._names if listed else ():
