@@ -76,6 +76,31 @@ def test_a_vehicle_that_shows_a_stop_within_a_turn_gets_the_other_parts_at_once(
     assert len(wired.agv.orders) <= 4 and len(wired.agv.orders[0]["edges"]) == 2
 
 
+class IsStoppedHalfway(RotatesOn):
+    """Its field is violated on the first node of a turn. It then waits for its restart with a clear field."""
+
+    stopped_at = None
+
+    def pass_node(self, node):
+        super().pass_node(node)
+        if self.sweeps and self.stopped_at is None:
+            self.stopped_at, self.blocked, self.driving = self.now, True, False
+
+    def tick(self, now):
+        if self.stopped_at is None or now >= self.stopped_at + 1.5:
+            super().tick(now)
+        else:
+            self.now, self.blocked = now, now < self.stopped_at + 0.5
+            self.say()
+
+
+def test_a_protective_stop_within_a_turn_shows_no_stop_on_each_node():
+    """Bug 4490."""
+    wired = Wired(IsStoppedHalfway, FLOOR, at=2 + 0j)
+    assert wired.reach(2 + FLOOR.width)
+    assert len(wired.agv.sweeps) > 10 and max(wired.agv.sweeps) < pi / 4
+
+
 class ReportsEarly(Agv):
     """It reports a node, and turns on it once nobody stands in its circle."""
 

@@ -58,6 +58,7 @@ class BaseOrder:
         self._chart, self._writer = chart, writer
         self._update_id = -1
         self._heading = state.theta  # at the end of what has been sent
+        self.was_stopped = False  # by a person or its field, after which it may stand for a while
         self._part_rad = 0.0  # by which the last point changes that
         self._halfway = -1  # the number of the last such point that was in one message with the next
         self._cell = points[0].cell  # of the last point that has been sent
@@ -90,7 +91,7 @@ class BaseOrder:
         if theta is None or self.passed != self._halfway or not state.node_states:
             return False
         is_there = abs(math.remainder(state.theta - theta, math.tau)) <= 2 * _EXACT_RAD
-        return is_there and not (state.driving or state.is_held or state.has_a_protective_stop)
+        return is_there and not (state.driving or self.was_stopped)
 
     def is_astray(self, state: State) -> bool:
         """Whether the vehicle is off the edges that it has yet to drive. An elevator changes the map."""

@@ -119,6 +119,7 @@ class Relay:
             self._was_moved |= sent.is_astray(state)
             self._is_lost |= self._was_moved
             self._judge_its_turn(sent, state, now)
+            sent.was_stopped |= state.is_held or state.has_a_protective_stop
             self.may_rotate_on &= self._is_lost or not sent.has_stopped_halfway(state)
             is_left = state.order_id != sent.id or not state.node_states
             self._is_lost |= state.is_doing(Kind.CANCEL) or (is_left and sent.passed < sent.shown)
