@@ -38,7 +38,7 @@ def test_a_mishap_excuses_only_what_became_of_its_own_parcel(task, clause, story
 @pytest.mark.full
 def test_they_catch_a_robot_that_is_loaded_on_top_of_a_parcel_that_stayed():
     """Bug 4003."""
-    for seed in DECK_SEEDS[:60]:
+    for seed in DECK_SEEDS[39:99]:  # from one that has caught it
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(VehicleEnd, "has_emptied", lambda self, lift: True)
             failures = run_trial(seed, STRATEGY).failures
