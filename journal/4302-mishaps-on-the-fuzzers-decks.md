@@ -16,6 +16,8 @@ A struck parcel can't be delivered as promised. Its task still has to end once, 
 ## What was left out
 Some of those six seeds had histories that no sensor can tell from a delivery. A load stuck, and fell within the sensor's lag, at a chute with no sensor. In another seed one of two parcels on each other stayed, and the chute counted the other. The world draws neither now, and the known issues list both.
 
+Seed 1200000063 still gives a false `delivered`. Its parcel falls in a drop, and the chute's station crashes in that drop and comes back on a backup. Only the vehicle's word is then left, as at a chute with no sensor (bug 1926). Nothing excuses that seed.
+
 My first version gave a second robot a parcel that had left with another, since the world lets a pick at a plain belt get what was ordered. That was the world's mistake, and such a pick now gets nothing.
 
 The VDA 5050 driver is still tested only by its own model of a deck ([4300](4300-a-delivery-needs-a-sound-history.md)).

@@ -75,19 +75,23 @@ def test_the_fleet_is_paused_and_resumed_while_stations_are_down(site, down):
         assert site.run(3, lambda on=on: are_paused(site) == [on, on], step_s=0.1)
 
 
+@pytest.mark.parametrize(("is_deaf", "within_s"), [(False, 3), (True, 60)])
 @pytest.mark.parametrize("times", [1, 3])
 @pytest.mark.parametrize(("first", "last"), [(STATIONS[-1], HOME), (HOME, STATIONS[-1])])
-def test_a_pause_outranks_the_resumes_that_only_silent_stations_know_of(site, first, last, times):
-    """Bug 4260. The station that takes the last pause has heard nothing of the others by radio."""
+def test_a_pause_outranks_the_resumes_that_only_silent_stations_know_of(
+    site, first, last, times, is_deaf, within_s
+):
+    """Bug 4260. The station that takes the last pause may have heard nothing of the others by radio."""
     site.simulation.split_wire(STATIONS[:3], 60)
-    site.simulation.inject(FaultSpec(kind="deaf", for_s=60), [last])
+    if is_deaf:
+        site.simulation.inject(FaultSpec(kind="deaf", for_s=60), [last])
     for _ in range(times):
         order(site, "pause", "", True, at=first)
         resume = site.ask(first, "pause", "", False)
         assert resume.code is (StatusCode.OK if first == HOME else StatusCode.UNAVAILABLE)
     site.run(15)
     order(site, "pause", "", True, at=last)
-    assert site.run(60, lambda: all(are_paused(site)))
+    assert site.run(within_s, lambda: all(are_paused(site)), step_s=0.1)
     assert not site.run(70, lambda: not all(are_paused(site)))
     assert all(orders_of(site, station).fleet_is_paused for station in STATIONS)
 
