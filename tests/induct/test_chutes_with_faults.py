@@ -99,6 +99,20 @@ def test_a_chute_that_was_only_down_is_not_blamed_when_it_is_back():
     assert fault_of(site) == ""
 
 
+@pytest.mark.parametrize("idle_s", [60, 62, 64, 66, 68])
+def test_a_chute_that_was_only_frozen_is_not_blamed_when_it_goes_on(idle_s):
+    """Bug 4473."""
+    site = ChuteSite()
+    site.run(idle_s)
+    site.sort("p", NEAR, MIDDLE)
+    site.run(12)
+    site.pause(NEAR)
+    site.run(30, until=lambda: site.counts["robot_asked_next_door"])
+    site.resume(NEAR)
+    site.run(20)
+    assert (site.went_down("p"), fault_of(site)) == (MIDDLE, "")
+
+
 def site_where_drops_fail(monkeypatch, fails, kind=transfer_site.Site, **more):
     """`fails` is given the robot and the station of each drop."""
 

@@ -22,6 +22,7 @@ from skerry.net.wire.messages import DOCK_UNHEARD
 
 _SHUT_S = 20.0  # a slow gate opens sooner
 _LOOK_S = 1.0
+_PAUSED_S = EJECT_STATUS_EVERY_S + 0.5  # even an idle station wakes sooner, to send its status
 _CALL_OFF_S = 25.0  # beyond a lift, for a blocked chute to call a failed drop off and free its permit
 _UNANSWERED_S = 60.0  # a carrier's complaint may be this old
 _FIRST_REST_S = 120.0  # a carrier that still waits complains again sooner
@@ -58,7 +59,7 @@ class ChuteFaults:
         self._context = context
         self._chute = chute
         self._shut_since = inf
-        self._looked_at = self._answered_at = self._calls_off_until = -inf
+        self._ran_at = self._looked_at = self._answered_at = self._calls_off_until = -inf
         self._drops, self._complaints = _Failures(), _Failures()
         self._failed: tuple[NodeId, float] | None = None  # the last robot since a success, and when
         self._tries: Counter[Label] = Counter()
@@ -81,13 +82,18 @@ class ChuteFaults:
         return self._tries[label] >= _TRIES
 
     def step(self, now: float) -> float:
-        if now > self._looked_at + 2 * EJECT_STATUS_EVERY_S:  # the station has started, or was paused
-            self._answered_at, self._shut_since = now, inf
+        self._notice_a_pause(now)
         if now >= self._looked_at + _LOOK_S or self._shut_since < inf:
             self._looked_at = now
             self._shut_since = inf if self._chute.is_clear() else min(self._shut_since, now)
         ends = self._drops.rests_until, self._complaints.rests_until, self._calls_off_until
         return min((at for at in (*ends, self._shut_since + _SHUT_S) if at > now), default=inf)
+
+    def _notice_a_pause(self, now: float) -> None:
+        """A station that has just started, or was paused, could neither answer nor watch its gate."""
+        if now > self._ran_at + _PAUSED_S:
+            self._answered_at, self._shut_since = now, inf
+        self._ran_at = now
 
     def on_gate_in_use(self, now: float) -> None:
         """A gate need not be clear during a drop, or while an emergency stop holds the vehicle."""
@@ -98,6 +104,7 @@ class ChuteFaults:
         self._answered_at, self._complaints = now, _Failures()
 
     def on_complaint(self, now: float) -> None:
+        self._notice_a_pause(now)
         if now >= self._answered_at + _UNANSWERED_S:
             self._complaints.note(now)
 
