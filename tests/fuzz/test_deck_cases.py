@@ -21,6 +21,9 @@ def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
         ("fallen", "hasty", "", False),
         ("fallen", "no outcome", "", True),
         ("fallen", "untrue", "read as delivered, but", True),
+        ("fallen", "untrue", "read as undeliverable (no_robot), but", True),
+        ("fallen", "token", "", True),
+        ("second", "untrue", "read as delivered, but", True),
         ("fallen", "wrong chute", "", True),
         ("second", "wrong chute", "", False),
         ("sound", "hasty", "", True),
@@ -35,7 +38,7 @@ def test_a_mishap_excuses_only_what_became_of_its_own_parcel(task, clause, story
 @pytest.mark.full
 def test_they_catch_a_robot_that_is_loaded_on_top_of_a_parcel_that_stayed():
     """Bug 4003."""
-    for seed in DECK_SEEDS[:60]:
+    for seed in DECK_SEEDS[39:99]:  # from one that has caught it
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(VehicleEnd, "has_emptied", lambda self, lift: True)
             failures = run_trial(seed, STRATEGY).failures
