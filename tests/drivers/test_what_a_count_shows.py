@@ -13,18 +13,18 @@ PATIENT = {"overdue_s": 120.0, "grace_s": 60.0, "give_up_s": 270.0}
 
 
 class CountingSite(BlindSite):
-    """Its vehicles' bare word does not count."""
+    """Its vehicles' bare word does not count, unless the settings say so."""
 
-    def __init__(self, monkeypatch, *, load_sensor=False):
+    def __init__(self, monkeypatch, *, load_sensor=False, **settings):
         self._has_load_sensor = load_sensor
-        super().__init__(monkeypatch, robots=1, settings={}, **PATIENT)
+        super().__init__(monkeypatch, robots=1, settings=settings, **PATIENT)
 
     def start(self, node):
         self.sensor = self._has_load_sensor
         super().start(node)
 
-    def begin_a_drop(self):
-        self.run(70)  # a counter can't tell just after its start
+    def begin_a_drop(self, after_s=70):
+        self.run(after_s)  # a counter can't tell just after its start
         self.submit("P")
         self.run(30, until=self.dropper)
         return self.dropper()
@@ -39,10 +39,13 @@ class CountingSite(BlindSite):
         self.places["P"] = place
 
 
+@pytest.mark.parametrize("trust_lifts", [False, True])
 @pytest.mark.parametrize("also", ["nothing", "kill", "a dead chute", "level 1"])
-def test_a_parcel_that_stays_on_a_blind_deck_goes_to_a_reject_lane_before_the_next_pick(monkeypatch, also):
-    """Bug 4003. The vehicle asserts that it gets no second load."""
-    site = CountingSite(monkeypatch)
+def test_a_parcel_that_stays_on_a_blind_deck_goes_to_a_reject_lane_before_the_next_pick(
+    monkeypatch, also, trust_lifts
+):
+    """Bugs 4003 and 4293. The vehicle asserts that it gets no second load."""
+    site = CountingSite(monkeypatch, trust_lifts=trust_lifts)
     site.miss_the_chute(vehicle := site.begin_a_drop(), 0)
     if also == "level 1":
         vehicle.driver._context.plan_port.protocol_level = 1
@@ -51,7 +54,18 @@ def test_a_parcel_that_stays_on_a_blind_deck_goes_to_a_reject_lane_before_the_ne
     if also in ("kill", "a dead chute"):
         site.crash(0 if also == "kill" else EJECT, "kept", 5)
     site.run(120, until=lambda: site.places["Q"] != "stand")
-    assert (site.places["P"], site.places["Q"]) == ("reject", 0) and site.read("P") != "delivered"
+    assert (site.places["P"], site.places["Q"]) == ("reject", 0)
+    if not (trust_lifts and also == "a dead chute"):  # there no sensor can tell, so the vehicle's word counts
+        assert site.read("P") != "delivered"
+
+
+def test_so_does_one_on_a_trusted_deck_at_a_counter_that_has_just_started(monkeypatch):
+    """Bug 4293."""
+    site = CountingSite(monkeypatch, trust_lifts=True)
+    site.miss_the_chute(site.begin_a_drop(after_s=0), 0)
+    site.submit("Q")
+    site.run(120, until=lambda: site.places["Q"] != "stand")
+    assert (site.places["P"], site.places["Q"]) == ("reject", 0)
 
 
 def test_one_whose_parcel_is_counted_goes_on_at_once(monkeypatch):

@@ -76,6 +76,7 @@ class Deck(Struct, frozen=True):
     emptied: str = ""  # the id of a drop that was not seen to end, after which only its own parcel was gone
     is_drop_unsound: bool = False  # if the load goes, the drop under way has not been shown to have taken it
     first_pick: str = ""  # the id of the last that began with nothing aboard
+    watched_drop: str = ""  # the id of the last whose chute had a sensor
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

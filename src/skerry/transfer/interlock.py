@@ -66,6 +66,7 @@ class Ask(Struct, frozen=True, tag=True, array_like=True):
     hold: bytes = b""  # its name, if the station has one for it
     has_a_sensor: bool = False
     real: Real = Real.NOTHING  # what the station knows of the site's hardware
+    can_refute: bool = False  # a chute has a sensor, even if that can't tell parcels apart for now; level 2
 
 
 class Ticket(Struct, frozen=True, tag=True, array_like=True):

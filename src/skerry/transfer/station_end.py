@@ -141,6 +141,8 @@ class StationEnd:
             senses = self._profile.has_a_sensor and self._monitor.can_tell()
             me, real = self._context.me, self._context.hardware.real
             ask = Ask(self.nonce(), me, robot, task, loading, hold=name, has_a_sensor=senses, real=real)
+            if self._is_witness and not loading and self._context.plan_port.protocol_level >= 2:
+                ask = replace(ask, can_refute=True)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)

@@ -166,7 +166,9 @@ class VehicleEnd:
 
     def has_emptied(self, lift: Lift) -> bool | None:
         """Whether a drop that is done is shown to have taken its parcel. None while its chute may tell."""
-        if not lift.delivers or self._file.deck.was_loaded or not self._bare_word:
+        deck = self._file.deck
+        is_trusted = not self._bare_word and deck.watched_drop != lift.id  # a sensor overrules that trust
+        if not lift.delivers or deck.was_loaded or is_trusted:
             return True
         if not self._has_level_2:  # no chute can be asked
             return False
@@ -386,6 +388,8 @@ class VehicleEnd:
         hold_id = hold.id if hold else ask.hold or self.random_name()
         if hold_id in deck.used_holds:  # the station has forgotten this pick, and a refusal would block it
             return Held(ask.nonce, self.random_name())  # no `Go` starts that, so it ends `unconfirmed`
+        if ask.can_refute and not self._context.hardware.is_stand_in:
+            deck = replace(deck, watched_drop=hold_id.hex())
         if not hold and not self._file.write(deck.with_hold(hold_id)):
             return Held(ask.nonce, None)
         self._inherited.discard(hold_id)  # a station asks only for what it has not yet ordered
@@ -458,6 +462,7 @@ class VehicleEnd:
             goes_by_order=go.goes_by_order,
             emptied=deck.emptied,
             first_pick=lift.id if self._has_level_2 and not deck.labels else deck.first_pick,
+            watched_drop=deck.watched_drop,
         )
         self.begin(lifting)
 
