@@ -38,7 +38,7 @@ from tests.fuzz.test_planted_bugs import MOST_SEEDS
 
 def a_drain_that_one_station_saves(patch):
     """Bug 23."""
-    patch.setattr(RobotDrains, "settle", lambda self, robot: iter(()))
+    patch.setattr(RobotDrains, "settle", lambda self, robot, **_: iter(()))
 
 
 def a_bare_write_that_is_taken_for_new(patch):
