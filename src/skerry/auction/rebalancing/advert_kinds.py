@@ -40,12 +40,13 @@ USUAL_RATE = 0.05
 HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
 INTENT = struct.Struct(">HIHhBeBBI")
 DEMAND = struct.Struct(">HIBbBBbbBHBBBBB")
+_SPECIAL_AT, _NO_SPECIAL_BYTES = -5, bytes(5)  # a demand's last bytes
 UNUSABLE = struct.Struct(">HI?")
 MOVE = struct.Struct(">HH")  # a robot and a station; advice is a head and some of these
 MOST_MOVES = 8
 TENTHS = 10
 ETA_STEPS = 4
-HALTED, _RECHARGING, _QUEUEING, BID = 1, 2, 4, 8
+HALTED, RECHARGING, _QUEUEING, BID = 1, 2, 4, 8
 _MOST_BIDS = 31
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
@@ -70,7 +71,7 @@ class RobotIntent(NamedTuple):
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * ETA_STEPS)))
-        flags = HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
+        flags = HALTED * self.halted | RECHARGING * self.recharging | _QUEUEING * self.queueing
         flags |= BID * min(_MOST_BIDS, self.bids)
         stamp, charge = round(self.stamp_s * TENTHS), _byte(self.charge * _SHARE_STEPS)
         return INTENT.pack(
@@ -81,7 +82,7 @@ class RobotIntent(NamedTuple):
     def unpack(packed: bytes) -> "RobotIntent":
         robot, stamp, target, steps, flags, speed_m_s, charge, place, cell = INTENT.unpack(packed)
         stamp_s, bids = stamp / TENTHS, flags // BID if 0 < speed_m_s < math.inf else 0
-        state = flags & HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
+        state = flags & HALTED > 0, flags & RECHARGING > 0, flags & _QUEUEING > 0
         fields = robot, stamp_s, target, stamp_s + steps / ETA_STEPS, *state, bids, speed_m_s
         return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS, place, cell))
 
@@ -100,6 +101,9 @@ class Special(NamedTuple):
     docked: int = 0  # robots that could take them
 
 
+_NO_SPECIAL = Special()
+
+
 class StationDemand(NamedTuple):
     induct: NodeId
     stamp_s: float
@@ -110,7 +114,7 @@ class StationDemand(NamedTuple):
     stock: float = 0.0  # the surplus that it expects over the next minute or so
     log_weight: float = 0.0  # of its values: it follows from the stocks of the stations round it
     log_price: float = 0.0  # of charging (`charge_price`)
-    special: Special = Special()
+    special: Special = _NO_SPECIAL
     stopped: NodeId = NOBODY  # a robot that was about to arrive, and has fallen silent
 
     @property
@@ -143,20 +147,12 @@ class StationDemand(NamedTuple):
     @staticmethod
     def unpack(packed: bytes) -> "StationDemand":
         induct, stamp, rate, surplus, waited_s, docked, stock, weight, price, *rest = DEMAND.unpack(packed)
-        stopped, requires, share, *counts = rest
-        return StationDemand(
-            induct,
-            stamp / TENTHS,
-            _LEAST_RATE * _RATE_STEP**rate,
-            surplus,
-            waited_s,
-            docked,
-            stock / _STOCK_STEPS,
-            weight / _LOG_STEPS,
-            price / _LOG_STEPS,
-            Special(requires, share / _SHARE_STEPS, *counts),
-            stopped,
-        )
+        special = _NO_SPECIAL
+        if packed[_SPECIAL_AT:] != _NO_SPECIAL_BYTES:
+            special = Special(rest[1], rest[2] / _SHARE_STEPS, *rest[3:])
+        counts = induct, stamp / TENTHS, _LEAST_RATE * _RATE_STEP**rate, surplus, waited_s, docked
+        weights = stock / _STOCK_STEPS, weight / _LOG_STEPS, price / _LOG_STEPS, special, rest[0]
+        return tuple.__new__(StationDemand, counts + weights)
 
 
 class Advice(NamedTuple):

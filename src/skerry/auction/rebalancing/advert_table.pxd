@@ -6,10 +6,19 @@ from skerry.model.flat cimport Dice, FlatTable, number_at
 
 cdef double _INTENT_LASTS_S, _CHARGER_INTENT_LASTS_S, _SILENT_DOCK_LASTS_S, _TAKEN_CHARGER_LASTS_S
 cdef double ADVICE_LASTS_S, RENEWED_WITHIN_S, SLIP_S, TENTHS, ETA_STEPS, UNHEARD_PERIODS
-cdef long long BID, HALTED, FIRST_CHARGER, NOBODY, _FIRST_INDUCT, _FIRST_EJECT, _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES
+cdef long long BID, HALTED, RECHARGING, FIRST_CHARGER, NOBODY, _FIRST_INDUCT, _FIRST_EJECT, _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES
 cdef Py_ssize_t _HEAD_BYTES, _MOVE_BYTES, _MOST_ADVICE_BYTES
 cdef Py_ssize_t _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT
 cdef Py_ssize_t _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT, _CHAINS
+
+@cython.final
+@cython.freelist(64)
+cdef class Arrival:
+    cdef readonly long long robot
+    cdef readonly double stamp_s, arrival_s
+    cdef readonly bint halted, recharging
+
+    cpdef double remaining_s(self, double logical_now_s)
 
 cdef class AdvertTable(AdvertStore):
     cdef Dice _dice
@@ -31,6 +40,7 @@ cdef class AdvertTable(AdvertStore):
     cdef int[251] _chains
 
     cpdef list bound_for(self, long long target, double arriving_after_s=*)
+    cpdef list arrivals(self, long long target)
     cpdef list intents_since(self, double since_s)
     cpdef double heard_s(self, long long induct)
     cpdef list refresher(self, double logical_now_s)
@@ -49,6 +59,7 @@ cdef class AdvertTable(AdvertStore):
     cdef double _remaining_s(self, Py_ssize_t row, double logical_now_s)
     cdef bint _is_about_near_station(self, long long target)
     cdef Py_ssize_t _number_of(self, long long target) except -2
+    cdef Py_ssize_t _chain_of(self, long long target) except -1
     cdef _link_chains(self)
 
 cdef double _stamp_s(bytes data, Py_ssize_t at)

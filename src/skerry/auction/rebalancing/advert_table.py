@@ -21,6 +21,7 @@ from skerry.auction.rebalancing.advert_kinds import (
     INTENT,
     MOST_MOVES,
     MOVE,
+    RECHARGING,
     RENEWED_WITHIN_S,
     SLIP_S,
     TENTHS,
@@ -52,6 +53,17 @@ _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT = 2, 6, 8, 10, 6
 # An intent's row. `_NEXT` is the row of the next intent in a chain of those for a few targets.
 _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT = range(1, 6)
 _CHAINS = 251
+
+
+class Arrival:
+    """The part of a `RobotIntent` that a robot reads when it weighs a place. It costs far less to make."""
+
+    def __init__(self, robot: NodeId, stamp_s: float, arrival_s: float, flags: int) -> None:
+        self.robot, self.stamp_s, self.arrival_s = robot, stamp_s, arrival_s
+        self.halted, self.recharging = flags & HALTED > 0, flags & RECHARGING > 0
+
+    def remaining_s(self, logical_now_s: float) -> float:
+        return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
 
 
 class AdvertTable(AdvertStore):
@@ -105,15 +117,21 @@ class AdvertTable(AdvertStore):
         return self.held.ints[row + _TARGET] if row else NOBODY
 
     def bound_for(self, target: Target, arriving_after_s: float = -1e9) -> list[bytes]:
-        held, intents = self.held, []
-        if not self._are_chains_whole:
-            self._link_chains()
-        row = self._chains[target % _CHAINS]
+        held, intents, row = self.held, [], self._chain_of(target)
         while row:
             if held.ints[row + _TARGET] == target and held.floats[row + _ARRIVAL_S] > arriving_after_s:
                 intents.append(self.packed(row))
             row = held.ints[row + _NEXT]
         return intents
+
+    def arrivals(self, target: Target) -> list[Arrival]:
+        held, arrivals, row = self.held, [], self._chain_of(target)
+        while row:
+            if held.ints[row + _TARGET] == target:
+                stamp_s, arrival_s = held.floats[row + _STAMP_S], held.floats[row + _ARRIVAL_S]
+                arrivals.append(Arrival(held.ints[row], stamp_s, arrival_s, held.ints[row + _FLAGS]))
+            row = held.ints[row + _NEXT]
+        return arrivals
 
     def intents_since(self, since_s: float) -> list[bytes]:
         held, intents, row = self.held, [], 0
@@ -316,6 +334,11 @@ class AdvertTable(AdvertStore):
             place = self._stations + target - FIRST_CHARGER
             return self._numbers[place] if place < len(self._numbers) else -1
         return self._numbers[target - _FIRST_INDUCT] if 0 <= target - _FIRST_INDUCT < self._stations else -1
+
+    def _chain_of(self, target: Target) -> int:
+        if not self._are_chains_whole:
+            self._link_chains()
+        return self._chains[target % _CHAINS]
 
     def _link_chains(self) -> None:
         held, row = self.held, 0

@@ -18,15 +18,16 @@ class BayRoom:
     def __init__(self, context: NodeContext) -> None:
         self._layout = layout_of(context.floor, context.equipment)
         self._pace = usual_pace(context.equipment, context.floor.cell_m, context.handling_s)
-        self._cycles_s: dict[NodeId, float] = {}
+        self._bays: dict[NodeId, tuple[float, int]] = {}  # the time between two loadings, and the places
 
-    def served_s(self, induct: NodeId, outlook: Outlook, arrival_s: float, *, chosen: bool) -> float | None:
+    def served_s(self, induct: NodeId, outlook: Outlook, arrival_s: float, chosen: bool) -> float | None:
         """The soonest that a robot which arrives then can have a berth. None if it finds no room."""
         if arrival_s <= outlook.lag_s:  # it has its place already
             return arrival_s
-        bay = self._layout.bays[induct]
-        if (cycle_s := self._cycles_s.get(induct)) is None:
-            cycle_s = self._cycles_s[induct] = 3600 / bay_per_hour(self._layout, bay, self._pace)
+        if induct not in self._bays:
+            bay = self._layout.bays[induct]
+            self._bays[induct] = 3600 / bay_per_hour(self._layout, bay, self._pace), len(bay.cells)
+        cycle_s, places = self._bays[induct]
         ahead, free_s = 0, outlook.docked * cycle_s
         for other_s in outlook.bound_s:
             if other_s > arrival_s:
@@ -34,4 +35,4 @@ class BayRoom:
             ahead, free_s = ahead + 1, max(free_s, other_s) + cycle_s
         without_a_parcel = outlook.supply.surplus + ahead - outlook.supply.rate * arrival_s
         still_there = max(without_a_parcel, (free_s - arrival_s) / cycle_s)
-        return None if still_there >= len(bay.cells) + _STAYING_ROOM * chosen else max(arrival_s, free_s)
+        return None if still_there >= places + _STAYING_ROOM * chosen else max(arrival_s, free_s)

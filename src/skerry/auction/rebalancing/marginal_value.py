@@ -53,27 +53,34 @@ class MarginalValueTable:
             chances = _negative_binomial(_LEAST_RATE * _RATE_RUNG**rung * times_s, config.rate_prior_shape)
             harms.append(short @ chances + age_share @ chances * times_s / config.tail_s)
         harm = np.vstack(harms)
-        self._sums = _from_then_on(harm * (np.exp(-times_s / config.horizon_s) + config.discount_floor))
-        self._rows = np.asarray(self._sums).reshape(-1, _END_S + 1)
+        self._sums = sums = _from_then_on(
+            harm * (np.exp(-times_s / config.horizon_s) + config.discount_floor)
+        )
+        self._rows = np.asarray(sums).reshape(-1, _END_S + 1)
 
     def value(self, supply: Supply, arrival_s: float) -> float:
         rate, surplus, waited_s, arrivals_s = supply
-        sums, first_row = self._sums, _first_row(rate)
+        first_row = _first_row(rate)
         ahead = bisect_right(arrivals_s, arrival_s)
         spare, start = surplus + ahead, int(max(0.0, arrival_s))
         value = 0.0
-        for end_s in (*arrivals_s[ahead:], _END_S):
+        for place in range(ahead, len(arrivals_s) + 1):
             if spare > _MOST_SPARE or start >= _END_S:
                 break
+            end_s = arrivals_s[place] if place < len(arrivals_s) else _END_S
             end = int(end_s) if end_s < _END_S else _END_S
             if start < end:
                 row = (first_row + spare if spare >= 0 else 1) * (_END_S + 1)
-                value += sums[row + start] - sums[row + end]
+                value += self._sum(row + start, row + end)
                 if spare < 0:  # the parcel is waiting already, and has had its share of the oldest one's wait
-                    value += waited_s * spare / surplus / self._tail_s * (sums[start] - sums[end])
+                    value += waited_s * spare / surplus / self._tail_s * self._sum(start, end)
                 start = end
             spare += 1
         return value
+
+    def _sum(self, start: int, end: int) -> float:
+        from_start, from_end = self._sums[start], self._sums[end]
+        return from_start - from_end
 
     def turns(self, supply: Supply, count: int, arrivals_s: Seconds) -> Seconds:
         """The value of a robot that arrives at each time (rows), if it is the first, the second and so on

@@ -14,7 +14,7 @@ Where stations give advice (`adviser`), it mostly follows that, and seldom looks
 
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.auction.rebalancing.advert_kinds import ADVICE_LASTS_S, Special
@@ -50,21 +50,23 @@ class _Option(NamedTuple):
     target: Target
 
 
-class _Look(NamedTuple):
-    target: Target  # the one in hand
-    trips: Trips
-    price: float  # of a second of charging
-    logical_now_s: float
+class _Look:
+    def __init__(self, target: Target, trips: Trips, price: float, logical_now_s: float) -> None:
+        """`target` is the one in hand, and `price` that of a second of charging."""
+        self.target, self.trips, self.price, self.logical_now_s = target, trips, price, logical_now_s
 
 
-class _Place(NamedTuple):
+class _Place:
     """A dock, a charger, or standing by."""
 
-    target: Target
-    drive_s: float  # there, and on to the dock
-    ready_s: float  # when the robot could be loaded if it didn't stay, in the outlook's time
-    stay_s: float = 0.0
-    charged_s: float = 0.0  # discounted like a value
+    def __init__(
+        self, target: Target, drive_s: float, ready_s: float, stay_s: float = 0.0, charged_s: float = 0.0
+    ) -> None:
+        self.target = target
+        self.drive_s = drive_s  # there, and on to the dock
+        self.ready_s = ready_s  # when the robot could be loaded if it didn't stay, in the outlook's time
+        self.stay_s = stay_s
+        self.charged_s = charged_s  # discounted like a value
 
 
 class Rebalancer:
@@ -169,7 +171,8 @@ class Rebalancer:
         config, context, view = self._config, self._context, self._view
         weighed: list[StationDemand] = []
         neglected, waited_s = [], NEGLECTED_S
-        for demand in map(view.demand, nearest(context.floor, trips.cell, config.far_choices)):
+        for induct in nearest(context.floor, trips.cell, config.far_choices):
+            demand = view.demand(induct)
             if len(weighed) < count or (demand.special.waiting and view.is_capable(context.me, demand)):
                 weighed += [] if is_barred(demand.induct) else [demand]
             elif demand.waited_s >= waited_s and not is_barred(demand.induct):
@@ -178,8 +181,8 @@ class Rebalancer:
 
     def _best_at(self, demand: StationDemand, look: _Look) -> tuple[_Option | None, Outlook]:
         """The best of a station's places, and the outlook by which it was chosen."""
-        config, value, (target, trips, price, logical_now_s) = self._config, self._table.value, look
-        outlook = self._view.outlook(demand, trips.speed_m_s, logical_now_s)
+        config, target, trips, price = self._config, look.target, look.trips, look.price
+        outlook = self._view.outlook(demand, trips.speed_m_s, look.logical_now_s)
         trust = math.exp(-max(0.0, outlook.lag_s - _FRESH_S) / config.trust_s)
         # Time that has passed is not discounted in full, or a station out of reach would be neglected.
         forgiven_s = min(config.forgiven_share * outlook.lag_s, _MOST_FORGIVEN_S)
@@ -194,7 +197,7 @@ class Rebalancer:
             travel_cost += (1 - trust) * config.stale_travel_cost
         best = None
         for place in self._places(demand, outlook, look):
-            saved = value(outlook.supply, place.ready_s + place.stay_s)
+            saved = self._table.value(outlook.supply, place.ready_s + place.stay_s)
             if outlook.special:
                 saved += self._special_value(demand.special, outlook.special, place)
             charged_s = place.charged_s + config.charger_hysteresis_s * (place.target == target)
@@ -204,36 +207,31 @@ class Rebalancer:
                 best = _Option(net, place.target)
         return best, outlook
 
-    def _places(self, demand: StationDemand, outlook: Outlook, look: _Look) -> Iterator[_Place]:
+    def _places(self, demand: StationDemand, outlook: Outlook, look: _Look) -> list[_Place]:
         """Those at one station that the robot may have."""
-        config, charging, (target, trips, _, logical_now_s) = self._config, self._charging, look
-        induct = demand.induct
+        config, charging, target, trips = self._config, self._charging, look.target, look.trips
+        induct, logical_now_s, places = demand.induct, look.logical_now_s, []
         free_s, drive_s = outlook.lag_s + trips.free_in_s, trips.drive_s(induct)
         joining_s = self._view.joining_s
         served_s: float | None = free_s + drive_s
-        if self._bays:
+        if self._bays is not None:
             served_s = self._bays.served_s(induct, outlook, free_s + drive_s, chosen=target == induct)
         is_in_the_way = self._is_in_the_way(demand, outlook, free_s + drive_s)
         if served_s is not None and not is_in_the_way:
-            yield _Place(
-                induct, drive_s, max(served_s - _IN_LINE_S, free_s + drive_s + joining_s * (drive_s > 0))
-            )
+            ready_s = max(served_s - _IN_LINE_S, free_s + drive_s + joining_s * (drive_s > 0))
+            places.append(_Place(induct, drive_s, ready_s))
         if (outlook.special or is_in_the_way) and (charging.held is None or target != charging.held):
-            yield _Place(
-                self._chargers.standby[induct],
-                drive_s,
-                free_s + max(drive_s, STANDBY_S) + joining_s,
-                config.dwell_s,
-            )
+            ready_s = free_s + max(drive_s, STANDBY_S) + joining_s
+            places.append(_Place(self._chargers.standby[induct], drive_s, ready_s, config.dwell_s))
         for charger in self._beside.get(induct, ()):
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):
                 there_s, plug_s = charging.drive_s(charger), charging.plug_s(charger, logical_now_s)
                 drive_s = there_s + self._view.return_s(charger, trips.speed_m_s)
                 charged_s = config.dwell_s + config.first_stay_s * (charger != charging.held or plug_s > 0)
                 charged_s *= math.exp(-(trips.free_in_s + there_s + plug_s) / config.horizon_s)
-                yield _Place(
-                    charger, drive_s, free_s + drive_s + joining_s, plug_s + config.dwell_s, charged_s
-                )
+                ready_s = free_s + drive_s + joining_s
+                places.append(_Place(charger, drive_s, ready_s, plug_s + config.dwell_s, charged_s))
+        return places
 
     def _is_in_the_way(self, demand: StationDemand, outlook: Outlook, arrival_s: float) -> bool:
         """Whether it would stand idle in the line, before the robot that comes for a special parcel."""

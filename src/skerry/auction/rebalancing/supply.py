@@ -10,7 +10,7 @@ depend on the reserve.
 """
 
 import math
-from typing import NamedTuple
+from bisect import insort
 
 from skerry.auction.rebalancing.advert_kinds import RENEWED_WITHIN_S
 from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDemand, Target
@@ -28,15 +28,18 @@ _GUARDS_FOR_ADVICE = 2.0
 _OLDEST_S = 100.0
 _ROBOTS_AT_A_DOCK = 3
 
+_Robots = list[tuple[float, NodeId]]  # each after a time
 
-class Outlook(NamedTuple):
+
+class Outlook:
     """A station without the node that looks at it. Times run from `lag_s` ago, when its counts held."""
 
-    lag_s: float
-    supply: Supply
-    docked: int
-    bound_s: list[float]  # when each robot that is bound for the dock will be there, in order
-    special: Supply | None  # None unless it has special parcels that this node could take
+    def __init__(self, lag_s: float, supply: Supply, docked: int, bound_s: list[float]) -> None:
+        self.lag_s, self.supply, self.docked = lag_s, supply, docked
+        self.bound_s = bound_s
+        """When each robot that is bound for the dock will be there, in order."""
+        self.special: Supply | None = None
+        """None unless it has special parcels that this node could take."""
 
 
 class SupplyView:
@@ -84,35 +87,47 @@ class SupplyView:
         return (1 - context.capabilities.count(requires) / len(context.robots)) ** _ROBOTS_AT_A_DOCK
 
     def outlook(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> Outlook:
-        me = self._context.me
-        lag_s = min(_OLDEST_S, max(0.0, logical_now_s - demand.stamp_s))
-        counted_s, origin_s, is_counted = demand.stamp_s, logical_now_s - lag_s, False
-        bound = []
-        for other in self._adverts.inbound(demand.induct).values():
+        me, counted_s, stopped = self._context.me, demand.stamp_s, demand.stopped
+        lag_s = min(_OLDEST_S, max(0.0, logical_now_s - counted_s))
+        origin_s, is_counted = logical_now_s - lag_s, False
+        bound_s, robots = [], []
+        for other in self._adverts.arrivals(demand.induct):
             arrival_s = other.arrival_s
             if other.halted:
                 arrival_s += logical_now_s - other.stamp_s if arrival_s > other.stamp_s else -math.inf
             if other.robot == me:
                 is_counted = arrival_s <= counted_s
-            elif arrival_s > counted_s and other.robot != demand.stopped:
-                bound.append((arrival_s - origin_s, other.robot))
-        bound.sort()
+            elif arrival_s > counted_s and other.robot != stopped:
+                bound_s.append(arrival_s - origin_s)
+                robots.append(other.robot)
         reserve = self._reserve(demand, speed_m_s, lag_s, logical_now_s)
-        bound_s = [arrival_s for arrival_s, _ in bound]
-        recalled_s = [ready_s + self._config.recall_s for ready_s, _ in reserve]
-        arrivals_s = [at_s + self.joining_s for at_s in sorted(bound_s + recalled_s)]
         surplus, special = demand.surplus - is_counted, None
-        _, share, waiting, waited_s, docked = demand.special
-        if self.is_capable(me, demand):
-            waiting = max(0, waiting - max(0, docked - is_counted))
-            fetching_s = [at_s for at_s, robot in bound if self.is_capable(robot, demand)][:waiting]
-            reserve_s = [at_s for at_s, robot in reserve if self.is_capable(robot, demand)]
-            capable_s = [at_s + self.joining_s for at_s in sorted(fetching_s + reserve_s)]
-            special = Supply(demand.rate * share, -waiting, waited_s, capable_s)
-        elif waiting:  # those that no capable robot is coming for are no work for this one
-            surplus += max(0, waiting - docked - sum(self.is_capable(robot, demand) for _, robot in bound))
+        if demand.special.waiting or demand.special.share:
+            bound = sorted(zip(bound_s, robots, strict=True))
+            special, not_for_me = self._special(demand, bound, reserve, is_counted)
+            surplus += not_for_me
+        bound_s.sort()
+        arrivals_s = [at_s + self.joining_s for at_s in bound_s]
+        for at_s, _ in reserve:
+            insort(arrivals_s, at_s + self._config.recall_s + self.joining_s)
         supply = Supply(demand.rate, surplus, demand.waited_s, arrivals_s)
-        return Outlook(lag_s, supply, max(0, demand.docked - is_counted), bound_s, special)
+        outlook = Outlook(lag_s, supply, max(0, demand.docked - is_counted), bound_s)
+        outlook.special = special
+        return outlook
+
+    def _special(
+        self, demand: StationDemand, bound: _Robots, reserve: _Robots, is_counted: bool
+    ) -> tuple[Supply | None, int]:
+        """The supply for the special parcels, if this node could take them. If it could not, how many of
+        them no capable robot is coming for: those are no work for this one."""
+        _, share, waiting, waited_s, docked = demand.special
+        fetching_s = [at_s for at_s, robot in bound if self.is_capable(robot, demand)]
+        if not self.is_capable(self._context.me, demand):
+            return None, max(0, waiting - docked - len(fetching_s))
+        waiting = max(0, waiting - max(0, docked - is_counted))
+        reserve_s = [at_s for at_s, robot in reserve if self.is_capable(robot, demand)]
+        capable_s = [at_s + self.joining_s for at_s in sorted(fetching_s[:waiting] + reserve_s)]
+        return Supply(demand.rate * share, -waiting, waited_s, capable_s), 0
 
     def return_s(self, place: Target, speed_m_s: float) -> float:
         """The drive to its station from a charger, or from standing by."""
@@ -127,17 +142,15 @@ class SupplyView:
 
     def _reserve(
         self, demand: StationDemand, speed_m_s: float, lag_s: float, logical_now_s: float
-    ) -> list[tuple[float, NodeId]]:
+    ) -> _Robots:
         """The soonest that each of its robots could be at the dock."""
         places = self._chargers.beside.get(demand.induct, [])
         if demand.special.requires:
             places = [*places, self._chargers.standby[demand.induct]]
-        return [
-            (
-                lag_s + max(0.0, other.remaining_s(logical_now_s)) + self.return_s(place, speed_m_s),
-                other.robot,
-            )
-            for place in places
-            for other in self._adverts.inbound(place).values()
-            if other.robot != self._context.me and not other.recharging
-        ]
+        reserve = []
+        for place in places:
+            for other in self._adverts.arrivals(place):
+                if other.robot != self._context.me and not other.recharging:
+                    there_s = lag_s + max(0.0, other.remaining_s(logical_now_s))
+                    reserve.append((there_s + self.return_s(place, speed_m_s), other.robot))
+        return reserve
