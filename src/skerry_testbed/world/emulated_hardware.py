@@ -36,7 +36,9 @@ class EmulatedChassis:
     def on_report(self, report: Report) -> None:
         self.latest = report
         if report.aims_heard >= self._aims_told:  # the world forgets the aim of a robot that has been paused
-            self._aims_told, self._aim = report.aims_heard, report.aim
+            if report.aim != () or report.aims_heard > self._aims_told:
+                self._aim = report.aim
+            self._aims_told = report.aims_heard
 
     def on_plan(self, context: NodeContext) -> None:
         """The world routes over its own floor."""

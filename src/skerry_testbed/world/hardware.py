@@ -117,7 +117,7 @@ class Answer(Struct, frozen=True, array_like=True):
 
 class Report(Struct, frozen=True, array_like=True):
     aims_heard: int  # since the run began
-    aim: Aim | VehicleRoute  # the one that the pose speaks of
+    aim: Aim | VehicleRoute  # the one that the pose speaks of. A route is left empty, since its robot has it
     pose: Pose
 
 
@@ -205,7 +205,7 @@ class Hardware:
             fumbled_lift=physics.lifts.fumbled.get(robot, ""),
             positions=tuple(sensed) if positions > 1 else (),
         )
-        return Report(self._aims_heard[robot], aim, pose)
+        return Report(self._aims_heard[robot], () if isinstance(aim, tuple) else aim, pose)
 
     def _work(self, robot: NodeId, aim: Aim | VehicleRoute, state: VehicleState, now: float) -> bool:
         """Takes the next step towards the aim. True if that is reached."""
