@@ -42,6 +42,9 @@ class Navigator(Protocol):
         """Is shown each report of the vehicle, and gives it in the robot's terms: one that has a berth or
         waits for one is on the station's cell, and the goal is the place of its job."""
 
+    def drives_on(self, state: VehicleState, now: float) -> bool:
+        """Is shown a report in which only the vehicle's place has changed. True if that needs no steering."""
+
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
         """Gives the vehicle its order. True if the robot means to stay on the cell where it is.
 
@@ -80,6 +83,9 @@ class DirectNavigator:
 
     def locate(self, state: VehicleState) -> VehicleState:
         return state
+
+    def drives_on(self, state: VehicleState, now: float) -> bool:
+        return False
 
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
         self.due = inf

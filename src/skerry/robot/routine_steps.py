@@ -1,6 +1,7 @@
-"""A robot's step. Most are *routine*: they bring nothing but the bidder's frames, or its timer.
+"""A robot's step. Most are *routine*: they bring nothing but the bidder's frames or its timer, or a report
+that the vehicle has driven on.
 
-Those bypass the rest of the robot, which would cost it more than the frames do.
+Those bypass the rest of the robot, which would cost it more than they do themselves.
 """
 
 from collections.abc import Sequence
@@ -18,18 +19,31 @@ class RoutineSteps:
         self._step_bidder = bidder.step
         self._due = inf
         self._report_at = -inf
+        self._read_at = inf  # a report of the vehicle that has been put aside, unless a later one replaces it
         self._wishes = Wishes(None, None)  # the bidder's, when last looked at
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
-        due = min(self._due, self._report_at, float(self._vehicle.due_at))
-        if float(now) >= min(due, float(self._plan_port.idle_until)):
+        if now >= min(self._due, self._report_at):
+            self._step_orders(now)
+        if now >= (vehicle_due := self._vehicle.due_at):
+            self._step_vehicle(now)
+            vehicle_due = self._vehicle.due_at
+        due = min(self._due, self._report_at, self._read_at)
+        if now >= min(due, float(self._plan_port.idle_until)):
             return self._step_in_full(now, frames)
         if (others := without_same_stamps(frames, self._plan_port.binding)) is None:
             return self._step_in_full(now, frames)
         wake = self._step_bidder(now, others)
         if (self._bidder.goal, self._bidder.charger) != self._wishes:
             return self._step_in_full(now, ())
-        return wake if float(wake) < due else due
+        return min(wake, due, vehicle_due)
+
+    def _step_orders(self, now: float) -> None:
+        raise NotImplementedError
+
+    def _step_vehicle(self, now: float) -> None:
+        raise NotImplementedError
 
     def _step_in_full(self, now: float, frames: Sequence[bytes]) -> float:
+        """Of all but the orders and the vehicle."""
         raise NotImplementedError
