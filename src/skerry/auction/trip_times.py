@@ -1,8 +1,13 @@
 """How long a robot needs to reach each induct station, from where and when it is next free."""
 
+from functools import lru_cache
+
 from skerry.auction.consensus.claim import Claim
+from skerry.floors.drive_table import DriveTable
 from skerry.floors.floor import Cell, Floor
-from skerry.model.node_names import Kind, NodeId
+from skerry.floors.travel_times import TravelTimes
+from skerry.model.equipment import Equipment
+from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Stay
 
@@ -13,8 +18,6 @@ _FURTHER_SHARE = 0.5
 
 
 class Trips:
-    __slots__ = ("_context", "_drives_s", "_positions", "cell", "free_in_s", "speed_m_s", "stay")
-
     def __init__(
         self, context: NodeContext, cell: Cell, free_in_s: float, speed_m_s: float, positions: int = 1
     ) -> None:
@@ -25,12 +28,13 @@ class Trips:
         self.free_in_s = free_in_s
         self.speed_m_s = speed_m_s
         self._context = context
-        self._drives_s: list[float] = []
+        self._table = context.travel.to_inducts
+        self._corrected, self._corrected_s, self._excess_s = NOBODY, 0.0, 0.0  # see `correct`
 
     def drive_s(self, induct: NodeId) -> float:
-        if not self._drives_s:
-            self._drives_s = self._context.travel.to_inducts_s(self.cell, self.speed_m_s).tolist()
-        return self._drives_s[induct - _FIRST_INDUCT]
+        if induct == self._corrected:
+            return self._corrected_s
+        return self._table.time_s(self.cell, induct - _FIRST_INDUCT, self.speed_m_s) + self._excess_s
 
     def cost_s(self, induct: NodeId) -> float:
         if (stay := self.stay) is not None and stay.induct == induct:
@@ -44,14 +48,17 @@ class Trips:
         have to turn round in traffic.
         """
         is_solid = self._context.equipment.is_solid
-        excess_s = is_solid * (_TURNING_ROUND_S + max(0.0, drive_s - self.drive_s(induct)))
-        self._drives_s = [other_s + excess_s for other_s in self._drives_s]
-        self._drives_s[induct - _FIRST_INDUCT] = drive_s
+        self._excess_s += is_solid * (_TURNING_ROUND_S + max(0.0, drive_s - self.drive_s(induct)))
+        self._corrected, self._corrected_s = induct, drive_s
 
     def delayed(self, free_in_s: float) -> "Trips":
         """The same drives, from another time."""
         trips = Trips(self._context, self.cell, free_in_s, self.speed_m_s, self._positions)
-        trips._drives_s = self._drives_s
+        trips._corrected, trips._corrected_s, trips._excess_s = (
+            self._corrected,
+            self._corrected_s,
+            self._excess_s,
+        )
         return trips
 
     def after(self, parcel: Claim) -> "Trips":
@@ -60,7 +67,7 @@ class Trips:
         # Its eject station may be one that only a later plan has.
         end = parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
         cell, speed_m_s = context.floor.cell_of(end), self.speed_m_s
-        loaded_s = context.travel.from_inducts_s(cell, speed_m_s).item(parcel.induct - _FIRST_INDUCT)
+        loaded_s = context.travel.from_induct_s(parcel.induct, cell, speed_m_s)
         loaded_in_s, stay = self.cost_s(parcel.induct), self.stay
         if stay is not None and stay.induct == parcel.induct:
             room, free_in_s = stay.room - 1, self.free_in_s + _FURTHER_SHARE * loaded_s
@@ -79,5 +86,9 @@ def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:
 def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:
     """The induct stations to which the drive from a cell is shortest, nearest first."""
     count = min(count, len(floor.induct_ids))  # removed stations sort last
-    order: list[int] = (floor.to_inducts[cell].argsort(kind="stable")[:count] + _FIRST_INDUCT).tolist()
-    return order
+    return _shortest_ways(floor).nearest(cell, count, _FIRST_INDUCT)
+
+
+@lru_cache(maxsize=2)
+def _shortest_ways(floor: Floor) -> DriveTable:
+    return TravelTimes(floor, Equipment()).to_inducts

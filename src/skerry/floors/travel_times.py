@@ -12,9 +12,12 @@ For solid robots it is multiplied by `Equipment.traffic_factor`. If they have ba
 estimates also count the long detours of one-way lanes (`layout/lane_distances.py`).
 """
 
+from functools import cached_property, lru_cache
+
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.floors.drive_table import DriveTable
 from skerry.floors.floor import Cell, Field, Floor
 from skerry.floors.layout.lane_distances import battery_distances, battery_drive_m
 from skerry.model.equipment import Equipment
@@ -27,8 +30,6 @@ _USUAL_LEGS = 4
 
 class TravelTimes:
     """Applies that formula to one floor's tables."""
-
-    __slots__ = ("_equipment", "_floor", "_has_body", "_steps")
 
     def __init__(self, floor: Floor, equipment: Equipment, for_a_robot: bool = False) -> None:
         self._floor = floor
@@ -43,6 +44,21 @@ class TravelTimes:
             _ = self._floor.legs_to_inducts, self._floor.legs_from_inducts
         if self._equipment.battery:
             self.to_chargers_s(0, 1.0)
+
+    @cached_property
+    def to_inducts(self) -> DriveTable:
+        legs = self._floor.legs_to_inducts if self._has_body else None
+        return DriveTable(self._steps.to_inducts, legs, self._floor.cell_m, self._equipment)
+
+    @cached_property
+    def from_inducts(self) -> DriveTable:
+        legs = self._floor.legs_from_inducts if self._has_body else None
+        return DriveTable(self._steps.from_inducts, legs, self._floor.cell_m, self._equipment)
+
+    @cached_property
+    def to_chargers(self) -> DriveTable:
+        legs = self._floor.legs_to_chargers if self._has_body else None
+        return DriveTable(self._steps.to_chargers, legs, self._floor.cell_m, self._equipment)
 
     def to_inducts_s(self, cell: Cell | list[Cell], speed_m_s: float | Seconds) -> Seconds:
         """One time for each of `floor.inducts`. A list of cells and a column of speeds give a row each."""
@@ -60,10 +76,10 @@ class TravelTimes:
         return self._times_s(self._steps.to_chargers[cell], legs, speed_m_s)
 
     def to_induct_s(self, origin: Cell, induct: NodeId, speed_m_s: float) -> float:
-        return self._to_induct_s(self._floor, self._steps.to_inducts, origin, induct, speed_m_s)
+        return self.to_inducts.time_s(origin, induct - Kind.INDUCT, speed_m_s)
 
     def from_induct_s(self, induct: NodeId, goal: Cell, speed_m_s: float) -> float:
-        return self._to_induct_s(self._floor.reversed, self._steps.from_inducts, goal, induct, speed_m_s)
+        return self.from_inducts.time_s(goal, induct - Kind.INDUCT, speed_m_s)
 
     def round_trip_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
         return self.to_induct_s(cell, induct, speed_m_s) + self.from_induct_s(induct, cell, speed_m_s)
@@ -77,18 +93,15 @@ class TravelTimes:
         legs_s = _USUAL_LEGS * self._equipment.leg_overhead_s(speed_m_s) if drive_s else 0.0
         return (drive_s + legs_s) * self._equipment.traffic_factor
 
-    def _to_induct_s(
-        self, floor: Floor, steps: Field, origin: Cell, induct: NodeId, speed_m_s: float
-    ) -> float:
-        time_s = floor.cell_m * int(steps[origin, induct - Kind.INDUCT]) / speed_m_s
-        if self._has_body:
-            legs = int(floor.legs_to_inducts[origin, induct - Kind.INDUCT])
-            time_s += legs * self._equipment.leg_overhead_s(speed_m_s)
-        return time_s * self._equipment.traffic_factor
-
     def _times_s(self, steps: Field, legs: Field | None, speed_m_s: float | Seconds) -> Seconds:
         times_s: Seconds = steps * (self._floor.cell_m / np.asarray(speed_m_s))
         if legs is not None:
             accel_m_s2 = self._equipment.accel_m_s2 or np.inf
             times_s += legs * (self._equipment.turn_s + speed_m_s / accel_m_s2)
         return times_s * self._equipment.traffic_factor if self._equipment.is_solid else times_s
+
+
+@lru_cache(maxsize=4)
+def travel_times_of(floor: Floor, equipment: Equipment, for_a_robot: bool) -> TravelTimes:
+    """All parts of a process share it."""
+    return TravelTimes(floor, equipment, for_a_robot)

@@ -43,7 +43,8 @@ class Navigator(Protocol):
         waits for one is on the station's cell, and the goal is the place of its job."""
 
     def drives_on(self, state: VehicleState, now: float) -> bool:
-        """Is shown a report in which only the vehicle's place has changed. True if that needs no steering."""
+        """Is shown a report in which only the vehicle's place and sight have changed. True if that needs no
+        steering."""
 
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
         """Gives the vehicle its order. True if the robot means to stay on the cell where it is.

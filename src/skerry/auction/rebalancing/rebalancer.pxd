@@ -4,12 +4,14 @@ from skerry.auction.rebalancing.bay_room cimport BayRoom
 from skerry.auction.rebalancing.charging cimport Charging
 from skerry.auction.rebalancing.marginal_value cimport MarginalValueTable
 from skerry.auction.rebalancing.supply cimport Outlook, SupplyView
+from skerry.auction.trip_times cimport Trips
 
 cdef double _FRESH_S, _MOST_FORGIVEN_S, _IN_LINE_S
 
 @cython.final
 cdef class _Look:
-    cdef object target, trips
+    cdef object target
+    cdef Trips trips
     cdef double price, logical_now_s
 
 @cython.final
@@ -29,12 +31,12 @@ cdef class Rebalancer:
     @cython.locals(view=SupplyView, weighed=list)
     cdef list _weighed(self, trips, Py_ssize_t count, is_barred)
     @cython.locals(
-        outlook=Outlook, place=_Place, price=double, trust=double, forgiven_s=double, scale=double,
+        outlook=Outlook, place=_Place, trips=Trips, price=double, trust=double, forgiven_s=double, scale=double,
         travel_cost=double, saved=double, charged_s=double, net=double,
     )
     cdef tuple _best_at(self, demand, _Look look)
     @cython.locals(
-        charging=Charging, places=list, logical_now_s=double, free_s=double, drive_s=double, joining_s=double,
+        charging=Charging, trips=Trips, places=list, logical_now_s=double, free_s=double, drive_s=double, joining_s=double,
         ready_s=double, there_s=double, plug_s=double, charged_s=double, is_in_the_way=bint,
     )
     cdef list _places(self, demand, Outlook outlook, _Look look)
