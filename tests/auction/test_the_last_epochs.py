@@ -6,27 +6,27 @@ from skerry.auction.consensus.claim import LAST_COUNT
 from tests.auction.rig import INDUCT
 from tests.auction.test_radio_abuse import set_epoch
 from tests.auction.test_stories import hall
-from tests.known_issues import expect, known_issue
 
 STEP_S = 0.02
 
 
-@pytest.mark.parametrize(
-    "is_docked", [False, pytest.param(True, marks=known_issue(4121, "a dock sync brings the old epoch back"))]
-)
-def test_the_auction_starts_afresh_only_once(is_docked):
-    rig = hall(10, 50, halted=False)
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("dock_steps", [None, 0, 1, 3, 25])
+def test_the_auction_starts_afresh_only_once(dock_steps, seed):
+    """Bug 4121. What is written on the dock link is read `dock_steps` later, or no robot is at the dock."""
+    rig = hall(10, 50, halted=False, seed=seed)
     station, robot = rig.members[INDUCT], rig.members[0]
     set_epoch(rig, LAST_COUNT - 50)
     fresh_starts, before_s = [], 0.0
-    while rig.now < 60:
+    on_the_link = {station: [], robot: []}
+    while rig.now < 20:
         rig.run(STEP_S)
-        if is_docked:
-            robot.participant.on_dock_sync(station.participant.dock_sync(station.now), robot.now)
-            station.participant.on_dock_sync(robot.participant.dock_sync(robot.now), station.now)
+        for writer, reader in [] if dock_steps is None else [(station, robot), (robot, station)]:
+            on_the_link[writer].append(writer.participant.dock_sync(writer.now))
+            if len(on_the_link[writer]) > dock_steps:
+                reader.participant.on_dock_sync(on_the_link[writer].pop(0), reader.now)
         logical_s = station.participant._gossip.clock.at(station.now)
         if logical_s < before_s:
             fresh_starts.append(round(rig.now))
         before_s = logical_s
-    assert fresh_starts
-    expect(len(fresh_starts) == 1, fresh_starts)
+    assert len(fresh_starts) == 1

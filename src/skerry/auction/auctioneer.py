@@ -95,7 +95,7 @@ class DefaultAuctioneer:
         self._requires: dict[str, int] = {}
         """Of the parcel that is about to be offered."""
         self._saving = 0
-        self._started = inf
+        self._started, self._afresh_at = inf, -inf
         self._first_listing_s = _first_listing_s(context)
         self._ledger_epoch = 0
         self._opened = False
@@ -248,7 +248,7 @@ class DefaultAuctioneer:
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
-        if written := read_dock_sync(self._gossip, dock_sync, now):
+        if written := read_dock_sync(self._gossip, dock_sync, now, self._afresh_at):
             robot, written_s = written
             if written_s < self._gossip.clock.at(now) - _LATE_DOCK_SYNC_S:
                 self._late.add(robot)
@@ -280,7 +280,7 @@ class DefaultAuctioneer:
         self._table.clear()
         self._start()
         self._slots.give_up(until=now)
-        self._started = now
+        self._started = self._afresh_at = now
 
     def _open_if_put_off(self, now: float) -> None:
         if self._opening:
