@@ -67,3 +67,30 @@ def test_a_robot_that_waits_for_its_processor_seldom_asks_about_a_difference_tha
     asked, replied = (answers[node, "gossip_summary_answered"] for node in (INDUCT, 0))
     assert asked <= 10 and asked + replied >= 1
     assert station_asks or asked >= 1
+
+
+def lateness_at_a_prompt_station(level: int, waits_s: list[float]) -> list[float]:
+    """After each of those waits of the robots for their processors has lasted for two seconds."""
+    rig, found = Rig(), []
+    station = rig.station()
+    for robot in range(3):
+        rig.robot(robot, 90 + robot)
+    for member in rig.members.values():
+        member.context.plan_port.protocol_level = level
+    for wait_s in waits_s:
+        for _ in range(round(2 / TICK_S)):
+            for robot in range(3):
+                member = rig.members[robot]
+                member.running = member.now >= member.wake + wait_s if member.wake else True
+            rig.run(TICK_S)
+        found.append(station._gossip.lateness_s)
+    return found
+
+
+def test_a_prompt_station_soon_knows_that_the_robots_are_late_and_that_they_no_longer_are() -> None:
+    before, during, after = lateness_at_a_prompt_station(2, [0.0, 0.1, 0.0])
+    assert during > 2.0 and after <= before < 0.3  # the rig steps only every 10 ms
+
+
+def test_no_hello_has_a_mark_at_level_1() -> None:
+    assert lateness_at_a_prompt_station(1, [0.0, 0.1]) == [0.0, 0.0]

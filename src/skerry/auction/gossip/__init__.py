@@ -13,6 +13,10 @@ class Publisher(Protocol):
     def round_trip_s(self) -> float:
         """About how long a neighbour takes to answer, as things stand."""
 
+    @property
+    def lateness_s(self) -> float:
+        """About how much longer than on a prompt site news now takes to cross the floor."""
+
     def publish(self, claim: Claim, logical_now_s: float) -> None: ...
 
     def heartbeat(self, robot: NodeId, logical_now_s: float, *, halted: bool) -> None: ...

@@ -3,7 +3,7 @@ cimport cython
 from skerry.auction.gossip.strain cimport Strain
 from skerry.model.flat cimport Dice
 
-cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _CALM_DELAY_GAIN, _LONGEST_NAP_S
+cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _CALM_DELAY_GAIN, _LONGEST_NAP_S, _FRESH_S
 cdef double _NAP_RECORDS, _SURGE_RECORDS, _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
 cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S, _STRAINS_A_ROUND_TRIP
 
@@ -15,6 +15,7 @@ cdef class Naps:
     cdef readonly Strain strain
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)
+    cdef double own_late_s(self, double logical_now_s)
     cpdef bint in_rush(self, double logical_now_s)
     cpdef bint in_surge(self, double logical_now_s)
     cpdef double take(self, double logical_now_s, bint quiet, bint weak)

@@ -27,6 +27,7 @@ _FAST_RADIO_S = 0.004
 _SLOW_RADIO_S = 0.012
 _TOLERANCE_S = 0.004
 """A frame is *late* by as much as its delay exceeds this, plus the radio's delay outside a rush."""
+_FRESH_S = 0.5
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
 _MOST_ROUND_TRIP_S = 0.12
@@ -62,6 +63,10 @@ class Naps:
         round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
         round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
         self.round_trip_s = max(round_trip_s, _STRAINS_A_ROUND_TRIP * self.strain.late_s)
+
+    def own_late_s(self, logical_now_s: float) -> float:
+        """How long this node's alarms, or the frames that brought it news, have lately waited."""
+        return max(self.strain.lately_s, self._lateness_s if logical_now_s < self._news_s + _FRESH_S else 0.0)
 
     def in_rush(self, logical_now_s: float) -> bool:
         least = self._rush_records

@@ -1,4 +1,4 @@
-# cython: infer_types=True
+# cython: infer_types=True, cpow=True
 """Which nodes this one hears, and what follows from that for how much this node has to say.
 
 About twice a second a frame carries a *hello*: how many hops the sender is from an induct station, and one
@@ -15,6 +15,9 @@ byte of the name of each *relay* that it hears. From the hellos a node works out
 
 A full air hides hellos. Were that taken for an empty air, everyone would send all the more. So a node also
 counts the *strangers*: relays from which it has heard frames, but no hello.
+
+From protocol level 2, the top three bits of a robot's hop count are its *mark*: 0 if it is prompt, and one
+more for each doubling of its lateness. So a station knows that the robots are late, though it is prompt.
 """
 
 from random import Random
@@ -34,11 +37,15 @@ _HIDDEN = 3
 _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
+_MARK_S, _MARK_SHIFT, _MOST_MARK, _HOPS_MASK = 0.004, 5, 7, 31
+_MARKS_KEPT_S = 5.0
+"""Robots that are very late are seldom heard."""
+
 _TAGS, _WORDS = 256, 5
 """A relay's byte in a hello is its *tag*. A set of tags is a bitmap of so many words."""
 _NEVER = float("-inf")
 # A neighbour's row. The bitmap of the relays that it hears begins in the last of these columns.
-_HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP = range(1, 8)
+_HELLO_AT, _RELAYED_AT, _HOPS, _MARK, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP = range(1, 9)
 
 
 class Neighbours:
@@ -48,6 +55,9 @@ class Neighbours:
         self.weak = FlatTable(1)
         """A neighbour whose link is neither weak nor strong is new."""
         self.hops = 0 if me >= Kind.INDUCT else UNREACHABLE_HOPS
+        self.late_s = 0.0
+        """How long a frame waits for the robots here, this node among them. A paused one adds little."""
+        self._marked_at = _NEVER
         self._airtime_share = config.airtime_share
         self.set_rate(kbit_s)
         self.bytes_s = self._airtime_bytes_s / FEW
@@ -80,7 +90,8 @@ class Neighbours:
             heard.floats[row + _RELAYED_AT] = now
         if at < end:
             heard.floats[row + _HELLO_AT] = now
-            heard.ints[row + _HOPS], heard.ints[row + _IS_QUIET] = frame[at], quiet
+            heard.ints[row + _HOPS], heard.ints[row + _IS_QUIET] = hops_in(frame[at]), quiet
+            heard.ints[row + _MARK] = frame[at] >> _MARK_SHIFT
             heard.ints[row + _RELAYS] = end - at - 1
             for word in range(_WORDS):
                 heard.ints[row + _BITMAP + word] = 0
@@ -100,7 +111,7 @@ class Neighbours:
         row = self._heard.find(neighbour)
         return self._is_known(row) and not self._heard.ints[row + _RELAYS]
 
-    def hello(self, most_bytes: int, now: float) -> bytes:
+    def hello(self, most_bytes: int, now: float, own_late_s: float = 0.0, may_mark: bool = False) -> bytes:
         """Draws the conclusions anew, and returns what to tell the neighbours."""
         heard = self._heard
         strangers = self._forget(now - _REMEMBERED_S)
@@ -125,9 +136,19 @@ class Neighbours:
             needless = least_shared >= self._spare_relays and not self._is_station
             needless = needless and self._dice.roll() < _RESIGNING_CHANCE
         self.quiet = needless and self._are_relays_connected()
-        self._hello[0] = self.hops = 0 if self._is_station else hops
+        self.hops, mark = 0 if self._is_station else hops, 0 if self._is_station else _mark_of(own_late_s)
+        self._hello[0] = self.hops | may_mark * mark << _MARK_SHIFT
+        self._weigh_marks(mark, may_mark, now)
         self.bytes_s = self._airtime_bytes_s / max(crowd, tags + _HIDDEN * strangers)
         return as_bytes(self._hello[: max(0, min(1 + tags, most_bytes))])
+
+    def _weigh_marks(self, own_mark: int, are_sent: bool, now: float) -> None:
+        heard, marks, robots, row = self._heard, own_mark, 0 if self._is_station else 1, 0
+        while are_sent and (row := heard.after(row)):
+            if self._is_known(row) and heard.ints[row + _HOPS]:
+                marks, robots = marks + heard.ints[row + _MARK], robots + 1
+        if robots or now >= self._marked_at + _MARKS_KEPT_S:
+            self.late_s, self._marked_at = _MARK_S * (2.0 ** (float(marks) / max(1, robots)) - 1), now
 
     def _is_known(self, row: int) -> bool:
         return row > 0 and self._heard.floats[row + _HELLO_AT] > _NEVER
@@ -183,6 +204,17 @@ class Neighbours:
                         self._reached[word] |= heard.ints[row + _BITMAP + word]
                         has_grown = True
         return are_all_reached
+
+
+def hops_in(first_of_hello: int) -> int:
+    return first_of_hello & _HOPS_MASK
+
+
+def _mark_of(late_s: float) -> int:
+    mark = 0
+    while mark < _MOST_MARK and late_s >= _MARK_S * (1 << mark):
+        mark += 1
+    return mark
 
 
 def _tag_of(node: NodeId) -> int:

@@ -8,7 +8,7 @@ frames and before repairs grow with its strain. One late alarm, as after a pause
 
 from math import inf
 
-_AVERAGE_S = 3.0
+_AVERAGE_S, _LATELY_S = 3.0, 0.4
 _LASTING_S = 2.0
 """Lateness counts once it has lasted for so long. A burst or a merge is over sooner, and is not slowed."""
 _TOLERANCE_S = 0.004
@@ -19,6 +19,8 @@ _RECENT_S = 2.0
 class Strain:
     def __init__(self) -> None:
         self.late_s = 0.0
+        self.lately_s = 0.0
+        """How late its last few alarms were."""
         self.alarm_at = inf
         """When the node last asked to be stepped, on its own clock."""
         self._mean_s = self._worst_s = 0.0
@@ -33,6 +35,8 @@ class Strain:
             self._worst_s = 0.0
         weight = min(now - self._rang_at, 1.0) / _AVERAGE_S
         self._mean_s += (min(late_s, self._worst_s) - self._mean_s) * weight
+        weight = min((now - self._rang_at) / _LATELY_S, 1.0)
+        self.lately_s += (min(late_s, self._worst_s) - self.lately_s) * weight
         if late_s >= self._worst_s:
             self._worst_s, self._worst_at = late_s, now
         if self._mean_s <= _TOLERANCE_S:
