@@ -4,4 +4,4 @@ The tester of vehicles found it. A person parked a vehicle in a closed aisle whi
 
 A pause takes a vehicle's aim away, but the driver led a vehicle out of a closed aisle whatever its aim. The driver now knows of the fleet's pause, as it did of paused places, and cancels that drive during either. The test is `test_a_vehicle_leaves_a_closed_aisle_only_after_the_resume`. Such a vehicle now stays in the aisle until the resume.
 
-**Still open, as 4279.** The turns of that drive are ordered whole, so they may touch a neighbour that turns at the same time. The pilot would have to make them, and it knows only the open floor. That was seen in the orders, and no contact has been shown.
+The turns of that drive were ordered whole, which is [4279](4279-a-turn-in-a-closed-aisle-was-whole.md).

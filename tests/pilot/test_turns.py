@@ -5,9 +5,15 @@ from math import pi
 
 import pytest
 
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.layout import layout_of
+from skerry.floors.layout.crossings import derive_crossings
+from skerry.robot.pilot.limits import Limits
+from skerry.robot.pilot.turns import parts_of
 from skerry_testbed.checker.evidence.contacts import find_contacts
 from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
 from tests.pilot.test_pilot import WIDTH, in_a_lane, run
+from tests.vehicles.piloted import EQUIPMENT
 from tests.world.floors import fleet_setup_of, open_rows
 
 HERE = 10 * WIDTH + 10
@@ -39,6 +45,17 @@ def test_neighbours_that_turn_at_once_never_touch_and_both_get_away(sheet):
         run(fleet, 30)
         assert not contacts_of(fleet), (apart_m, seed, turn_s)
         assert tuple(fleet.bodies.stands_on(number, fleet.now) for number in (0, 1)) == goals
+
+
+def test_a_turn_allows_for_a_neighbour_in_a_closed_aisle():
+    """Bug 4279. The vehicle stands a little towards that aisle."""
+
+    def parts(last_row):
+        floor = parse_floor(map_text(["E......S", *["........"] * 3, last_row]))
+        limits = Limits(floor, EQUIPMENT, derive_crossings(floor, layout_of(floor, EQUIPMENT), (), 10.0))
+        return list(parts_of(limits, 3 + 3 * floor.width, 3 - 3.04j, 0.0, pi / 2))
+
+    assert parts("@@@@@@@@") == parts("........")
 
 
 def half_turn(fleet, number):

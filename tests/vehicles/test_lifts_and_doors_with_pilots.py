@@ -57,6 +57,15 @@ def test_an_action_that_lets_the_vehicle_drive_on_delays_no_lift():
     assert wired.reach(Lift("2", "drop", wired.floor.ejects[0], "eject-0"), within_s=15)
 
 
+def test_a_vehicle_opens_a_door_on_its_way_out_of_a_closed_track():
+    wired = Wired(having(habits.WaitsAtDoors), floor := doors.corridor(), at=5 + 0j)
+    assert wired.run(None, 5, lambda pose: pose.done)
+    free, places = floor.free.copy(), floor.ground.network.positions_m
+    free.flat[(places.imag == 0) & (places.real > 0.5) & (places.real < 7.5)] = False
+    wired.pilot.on_plan(floor.with_free(free))
+    assert wired.run(None, 100, lambda _: abs(wired.agv.at - 8) < 0.05) and wired.agv.openings
+
+
 def test_a_ride_in_an_elevator_is_not_cancelled():
     wired = Wired(having(habits.RidesElevators), doors.two_levels())
     assert wired.reach(wired.floor.ejects[0], within_s=60)

@@ -1,6 +1,6 @@
 """Vehicles that turn and stop in other ways than the test world's, all of which the standard allows."""
 
-from cmath import rect
+from cmath import phase, rect
 from itertools import pairwise
 from math import pi, remainder, tau
 
@@ -8,8 +8,8 @@ import pytest
 
 from skerry.floors.floor import map_text, parse_floor
 from skerry.model.orders import SLIGHT_BEND_RAD
+from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer.hardware import Lift
-from tests.known_issues import expect, known_issue
 from tests.vehicles.habits import having
 from tests.vehicles.piloted import with_pilots
 from tests.vehicles.rigs import Wired
@@ -153,13 +153,70 @@ def test_a_vehicle_leaves_a_closed_aisle_only_after_the_resume(pause):
     assert wired.agv.at == pytest.approx(3 - 3j)
 
 
-@known_issue(4279, "the turn that leads out of a closed aisle is ordered whole")
 def test_the_turn_that_leads_out_of_a_closed_aisle_is_made_in_parts():
+    """Bug 4279."""
     wired, orders = in_a_closed_aisle()
     assert wired.agv.at == pytest.approx(3 - 3j)
     nodes = [node["nodePosition"] for order in orders for node in order["nodes"]]
     headings = [0.0, *(node["theta"] for node in nodes if "theta" in node), pi / 2]
-    expect(all(abs(b - a) < 2 * SLIGHT_BEND_RAD for a, b in pairwise(headings)), headings)
+    assert all(abs(b - a) < 2 * SLIGHT_BEND_RAD for a, b in pairwise(headings)), headings
+
+
+class NotesEachSweep(RotatesOn):
+    """`sweeps` also has the turns with which it sets off along an edge."""
+
+    def drive(self, gap_s):
+        if abs(line := place_of(self.nodes[0]) - self.at) > 0.002:
+            self.sweeps.append(abs(remainder(phase(line) - self.theta, tau)))
+            self.theta, self.is_turning = phase(line), False
+        super().drive(gap_s)
+
+
+def deep_in_a_closed_aisle(kind=NotesEachSweep, at=4 - 4j, theta=0.0):
+    """The aisle is the two lowest rows, but for the cell (3, 3)."""
+    rows = [*ROWS[:3], "@@@.@@@@", "........"]
+    wired = Wired(kind, floor := parse_floor(map_text(rows)), at=3 - 3j)
+    assert wired.reach(3 + 3 * floor.width)
+    wired.pilot.on_plan(parse_floor(map_text([*rows[:4], "@@@@@@@@"])))
+    wired.agv.at, wired.agv.theta = at, theta
+    return wired
+
+
+@pytest.mark.parametrize("at", [4 - 4j, 3.6 - 4j, 4.3 - 4.2j])
+def test_no_turn_is_whole_on_the_way_out_of_a_closed_aisle_or_just_after_it(at):
+    """The traffic pilot has a goal all the while, and its first order must fit the heading on arrival."""
+    wired = deep_in_a_closed_aisle(at=at)
+    assert wired.run(goal := 3 + FLOOR.width, 300, lambda _: abs(wired.agv.at - (3 - 3j)) < 0.05)
+    assert max(wired.agv.sweeps) < 0.025
+    assert wired.reach(goal) and max(wired.agv.sweeps) < pi / 8
+
+
+def test_a_vehicle_that_ignores_turns_is_not_led_out_of_a_closed_aisle():
+    def pass_node(agv, node):
+        before = agv.theta
+        Agv.pass_node(agv, node)
+        agv.theta = before
+
+    wired = deep_in_a_closed_aisle(having(pass_node=pass_node))
+    wired.run(None, 60)
+    assert wired.agv.at == 4 - 4j and wired.pilot.fault() is VehicleFault.IGNORES_TURNS
+
+
+def test_the_way_out_of_a_closed_aisle_goes_on_after_a_pause_and_a_cut():
+    wired = deep_in_a_closed_aisle()
+    assert wired.run(None, 100, lambda _: wired.agv.at.real < 3.8)
+    wired.pilot.keep_out_of((), fleet_is_paused=True)
+    wired.run(None, 1)
+    at = wired.agv.at
+    wired.run(None, 10)
+    assert wired.agv.at == at and at.real > 3.1
+    wired.pilot.keep_out_of(())
+    assert wired.run(None, 100, lambda _: wired.agv.theta < 2.5 and wired.agv.at.real < 3.05)
+    wired.disconnect()
+    wired.run(None, 3)
+    wired.connect()
+    assert wired.run(None, 100, lambda _: abs(wired.agv.at - (3 - 3j)) < 0.05)
+    assert max(wired.agv.sweeps) < 0.025
 
 
 def stop_short(agv, gap_s):

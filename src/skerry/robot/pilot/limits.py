@@ -118,17 +118,20 @@ class Limits:
         return [heading for room_m, heading in paths if room_m < off_m]
 
     def turning_places(self, cell: Cell) -> list[Cell]:
-        """The other cells on which a vehicle could turn into one whose nearest cell is this one."""
+        """The other cells on which a vehicle could turn into one whose nearest cell is this one.
+
+        Any cell that is not free may be in an aisle that has been closed with a vehicle in it."""
         if (cells := self._places.get(cell)) is None:
             reach_m = 2 * self.speeds.scanner.turn_radius_m + self._error_m + ON_A_POINT_M
             near = self._ground.within(cell, reach_m / self.floor.cell_m + _LONGEST_STEP / 2)
-            cells = self._places[cell] = [one for one in near if one != cell and self.floor.free.flat[one]]
+            cells = self._places[cell] = [one for one in near if one != cell]
         return cells
 
     def may_have_a_corner_beside(self, cell: Cell, place: complex, heading: float) -> bool:
         """Whether another may have turned a corner up to the side of a vehicle that stands here."""
         needed_m = self._body_m + self.speeds.scanner.sweep_m + self._error_m + ON_A_POINT_M
-        runs = ((self.middle(other) - place) * rect(1, -heading) for other in self.turning_places(cell))
+        others = (other for other in self.turning_places(cell) if self.floor.free.flat[other])
+        runs = ((self.middle(other) - place) * rect(1, -heading) for other in others)
         least_m = self._seen_m - ON_A_POINT_M
         return any(abs(run.real) < self._body_m and least_m < abs(run.imag) < needed_m for run in runs)
 

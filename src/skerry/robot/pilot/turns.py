@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 
 from skerry.floors.floor import Cell
 from skerry.model.orders import ON_A_POINT_M, REAR_M
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.scanner import Scanner
 from skerry.robot.pilot.limits import Limits
 
@@ -49,6 +50,14 @@ def parts_of(limits: Limits, cell: Cell, place: complex, heading: float, turn_ra
             return
         least_m = list(map(min, least_m, reaches_m))
         yield heading + turned_rad
+
+
+def parts_anywhere(speeds: SafeSpeeds, heading: float, turn_rad: float) -> list[float]:
+    """Like `parts_of`, wherever the paths and the neighbours may be. A rest of under one part is left out."""
+    radius_m = speeds.scanner.turn_radius_m
+    part_rad = min(_USED * speeds.scanner.turn_margin_m / radius_m, speeds.turn_step_rad)
+    count = int(min(abs(turn_rad), max(speeds.swing_m / radius_m, part_rad)) / part_rad)
+    return [heading + copysign(part_rad, turn_rad) * (1 + part) for part in range(count)]
 
 
 def _reach_m(heading: float, path: float, length_m: float, width_m: float) -> float:

@@ -158,13 +158,19 @@ class Chart:
 
     def stop_on_the_way(self, cell: Cell) -> Node:
         """With the actions that an order needs there, and no heading."""
-        return replace(self._placed(waypoints(self.floor, [cell], loaded=False)[0].node), theta=None)
+        stop = waypoints(self._floor_with(cell), [cell], loaded=False)[0]
+        return replace(self._placed(stop.node), theta=None)
 
     def track(self, origin: Cell, goal: Cell, *, loaded: bool) -> Edge | None:
         """The layout's edge that has this step. There is none against a one-way track."""
-        if goal not in self.floor.ground.neighbours(origin) or not self.floor.may_move(origin, goal):
+        floor = self._floor_with(origin)
+        if goal not in floor.ground.neighbours(origin) or not floor.may_move(origin, goal):
             return None
-        return waypoints(self.floor, [origin, goal], loaded=loaded)[1].edge
+        return waypoints(floor, [origin, goal], loaded=loaded)[1].edge
+
+    def _floor_with(self, cell: Cell) -> Floor:
+        is_closed = not self.floor.reachable[cell] and self._routed_on.reachable[cell]
+        return self._routed_on if is_closed else self.floor
 
     def place_of(self, point: Point) -> complex:
         return complex(point.x_m, point.y_m) + self._origin_m

@@ -82,6 +82,7 @@ class Pilot:
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
         self._cell: Cell | None = None  # as last reported
         self._rests_at: Cell | None = None  # likewise, if it may have a parcel aboard
+        self._is_in_a_closed_aisle = False  # or on the last step out of one
         self._read_at_rest_from = inf
         self._lifted_at = deck.lift.cell if deck.lift else deck.cell
         self._has_worked = bool(deck.holds)
@@ -104,8 +105,8 @@ class Pilot:
             return self._diagnosis.named.fault
         if self._supervisor.waits_for_a_resume:
             return VehicleFault.ORDERED_TO_PAUSE
-        relay = self._supervisor.relay
-        return VehicleFault.IGNORES_TURNS if relay and relay.ignores_turns else None
+        ignores_turns = any(relay.ignores_turns for relay in self._supervisor.relays)
+        return VehicleFault.IGNORES_TURNS if ignores_turns else None
 
     def cancellation(self) -> Body:
         return self._writer.instant(Kind.CANCEL)
@@ -118,9 +119,8 @@ class Pilot:
 
     def keep_to(self, speeds: SafeSpeeds) -> None:
         """For a vehicle that has only a scanner. From now on it drives what is given to `release`."""
-        supervisor, self._chart.most_m_s, self._obstacles = self._supervisor, speeds.crawl_m_s, None
-        relay = supervisor.relay or Relay(speeds, self._chart, self._writer, self._lifts, self._polling)
-        supervisor.relay, relay.speeds = relay, speeds
+        self._chart.most_m_s, self._obstacles = speeds.crawl_m_s, None
+        self._supervisor.keep_to(speeds)
 
     def keep_out_of(self, paused: Collection[Cell], *, fleet_is_paused: bool = False) -> None:
         """The cells of the places that an operator has paused."""
@@ -162,8 +162,7 @@ class Pilot:
         """The vehicle or the broker has gone, so the last state may no longer be true."""
         self._state, self.unheard_why = None, why or self.unheard_why
         self._lifts.on_upset()
-        if self._supervisor.relay:
-            self._supervisor.relay.on_lost()
+        self._supervisor.on_lost()
 
     def follow(self, route: VehicleRoute, now: float) -> Pose | None:
         return self.pursue(route[-1], now, route)
@@ -214,7 +213,9 @@ class Pilot:
         state = self._state
         if state is None or cell is None or self._cell is None or (is_lifting and self._progress):
             return
-        if self._is_in_a_lift or cell != self._cell or not self._may_move:
+        if self._is_in_a_closed_aisle:  # an order that the traffic pilot began now would be stale later
+            self._progress = replace(relay.progress_on(self._cell, state.theta), is_held=True)
+        elif self._is_in_a_lift or not self._may_move:
             self._progress = relay.progress_on(self._cell, state.theta)
         else:
             self._progress = relay.progress(state, now)
@@ -247,8 +248,8 @@ class Pilot:
         self._lifts.on_state(state, now)
         if self._supervisor.order:
             self._supervisor.order.on_state(state)
-        if self._supervisor.relay:
-            self._supervisor.relay.on_state(state, now)
+        for relay in self._supervisor.relays:
+            relay.on_state(state, now)
         self._diagnosis.note_errors(state)
         self._diagnosis.note_shortfalls(set(self._writer.shortfalls()))
         self._located = None
@@ -276,7 +277,8 @@ class Pilot:
         if self._located is None:
             order = self._supervisor.order
             has_worked = self._has_worked or bool(order) or not self._lifts.latest.startswith(UNKNOWN_LIFT)
-            relay = self._supervisor.relay
+            way_out = self._supervisor.way_out
+            relay = way_out.relay if way_out and self._is_in_a_closed_aisle else self._supervisor.relay
             ahead = order.base if order else relay.cells if relay else ()
             self._located = (self._chart.locate(state, ahead, self._lifted_at, has_worked=has_worked),)
         return self._located[0]
@@ -294,7 +296,7 @@ class Pilot:
         is_working = is_plugging or (state is not None and state.is_busy) or self._lifts.wanted_from < inf
         polling.wanted_from = min(self._read_at_rest_from, self._lifts.wanted_from + _ROUNDING_S)
         awaits_news = is_working or isinstance(aim, Lift) or self._supervisor.awaits_an_answer(now)
-        awaits_news |= self._supervisor.relay is not None and self._supervisor.relay.awaits_an_answer
+        awaits_news |= any(relay.awaits_an_answer for relay in self._supervisor.relays)
         polling.step(state, latest, now, awaits_news=awaits_news)
 
     def _recall(self, state: State, now: float) -> None:
@@ -311,6 +313,7 @@ class Pilot:
         state = replace(state, loads=()) if presumed_empty else state
         is_first, is_open = self._cell is None, self._chart.floor.reachable[cell]
         self._cell = cell if is_open else self._chart.way_out(cell)
+        self._is_in_a_closed_aisle = not is_open or self._supervisor.is_leading_out
         self._lifted_at = (
             aim.cell if isinstance(aim, Lift) else self._lifted_at if cell == self._lifted_at else None
         )
@@ -345,7 +348,7 @@ class Pilot:
             return replace(pose, restarted=verdict is Verdict.IN_DOUBT), diagnosis.of_its_mode(state)
         if not self._may_move:
             pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state, now)
-        elif is_open:
+        elif not self._is_in_a_closed_aisle:
             if is_released:
                 done = self._supervisor.pass_on(aim, cell, state, now)
             else:
@@ -359,9 +362,7 @@ class Pilot:
         elif self._fleet_is_paused or cell in self._paused:  # the way out of a closed aisle is no aim
             self._supervisor.stop(state, now)
         else:
-            if self._supervisor.relay:
-                self._supervisor.relay.on_lost()
-            self._supervisor.steer(self._cell, (), cell, state, now)
+            self._supervisor.lead_out(self._cell, cell, state, now)
         return pose, diagnosis.of_its_mode(state) or self._what_holds_it_up(state, now)
 
     def _unsettled(self, *, halted: bool, stalled: bool = False) -> Pose | None:

@@ -11,7 +11,7 @@ alike, and get the same again, as often as `attempts.py` allows. Later attempts 
 another way, or stop the charging themselves. Only a lift needs more evidence, which `lifts.py` weighs.
 
 Where vehicles have only scanners, the traffic pilot gives the orders to drive (`relay.py`). The supervisor
-then moves a vehicle only on the node where it stands, or out of an aisle that has been closed.
+then moves a vehicle only on the node where it stands. `way_out.py` leads it out of a closed aisle.
 """
 
 from math import inf
@@ -19,6 +19,7 @@ from math import inf
 from skerry.floors.floor import Cell
 from skerry.floors.waypoints import action_at
 from skerry.model.ports import VehicleRoute
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.runtime.drivers.vda5050.attempts import Attempts
 from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
@@ -28,6 +29,7 @@ from skerry.runtime.drivers.vda5050.order import Order, faces
 from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.relay import Relay
 from skerry.runtime.drivers.vda5050.state import State
+from skerry.runtime.drivers.vda5050.way_out import WayOut
 from skerry.runtime.drivers.vda5050.writer import ON_A_NODE_M, Body, Writer
 from skerry.transfer.hardware import Aim, Lift
 
@@ -48,6 +50,10 @@ class Supervisor:
         self.order: Order | None = None
         """The latest."""
         self.relay: Relay | None = None
+        """For the traffic pilot's orders."""
+        self.way_out: WayOut | None = None
+        self.relays: tuple[Relay, ...] = ()
+        """That of the traffic pilot, and that of the way out."""
         self.needs_the_pilot = False
         """The vehicle is not where it has to lift, or faces another way."""
         self.must_face_rad: float | None = None
@@ -75,8 +81,22 @@ class Supervisor:
     def begin_anew(self) -> None:
         for attempts in (self._orders, self._cancels, self._charging.attempts):
             attempts.begin_anew()
-        if self.relay:
-            self.relay.refusals = 0
+        for relay in self.relays:
+            relay.refusals = 0
+
+    def keep_to(self, speeds: SafeSpeeds) -> None:
+        if not self.relays:
+            ports = self._chart, self._writer, self._lifts, self._polling
+            self.relay, self.way_out = Relay(speeds, *ports), WayOut(Relay(speeds, *ports), self._chart)
+            self.relays = self.relay, self.way_out.relay
+        for relay in self.relays:
+            relay.speeds = speeds
+
+    def on_lost(self) -> None:
+        """The vehicle may no longer have its order."""
+        if self.relay and self.way_out:
+            self.relay.on_lost()
+            self.way_out.on_lost()
 
     def keep_out_of(self, paused: frozenset[Cell]) -> None:
         if paused != self._chart.paused:
@@ -88,8 +108,7 @@ class Supervisor:
     def stop(self, state: State, now: float) -> None:
         """In place of `steer`, for a vehicle that may get no work. It may still have an earlier order."""
         self._cancels.want((state.order_id, state.is_busy))
-        if self.relay:
-            self.relay.on_lost()
+        self.on_lost()
         has_a_way = bool(state.node_states or state.edge_states) and state.own_kind is Kind.DRIVE
         if has_a_way and state.is_automatic and not state.paused and self._cancels.take(now):
             self._cancel()
@@ -103,7 +122,7 @@ class Supervisor:
 
     def is_refused(self, now: float) -> bool:
         """Attempts also add up for a vehicle that takes each order, and is blocked."""
-        if self.relay and self.relay.failures >= _PLAIN_ATTEMPTS:
+        if any(relay.failures >= _PLAIN_ATTEMPTS for relay in self.relays):
             return True
         is_untaken = self.order is not None and not self.order.is_taken
         refusals = self._untaken - self.awaits_an_answer(now)
@@ -117,7 +136,7 @@ class Supervisor:
         return self._writer.ordered_at if is_refused else -inf
 
     def is_at_a_door(self, state: State) -> bool:
-        return any(one.is_at_a_door(state) for one in (self.order, self.relay) if one)
+        return any(one.is_at_a_door(state) for one in (self.order, *self.relays) if one)
 
     def has_reached(self, cell: Cell, state: State) -> bool:
         """Whether it is on the cell's node, or has reported that node where it stands.
@@ -178,6 +197,24 @@ class Supervisor:
     def pass_on(self, aim: Aim, cell: Cell, state: State, now: float) -> bool:
         """In place of `steer`, while the traffic pilot drives. True if its order is done."""
         assert self.relay
+        return self._pass_on(self.relay, aim, cell, state, now)
+
+    @property
+    def is_leading_out(self) -> bool:
+        """The last step out of a closed aisle goes on after the vehicle has entered an open cell."""
+        return self.way_out is not None and self.way_out.is_under_way
+
+    def lead_out(self, goal: Cell, cell: Cell, state: State, now: float) -> None:
+        """In place of `steer`, from a closed aisle to the nearest open cell."""
+        if not (self.relay and (way_out := self.way_out)):
+            self.steer(goal, (), cell, state, now)
+            return
+        self.relay.on_lost()
+        way_out.begin_if_due(cell, goal, state, now)
+        if way_out.is_under_way and self._pass_on(way_out.relay, goal, cell, state, now):
+            way_out.is_under_way = False
+
+    def _pass_on(self, relay: Relay, aim: Aim, cell: Cell, state: State, now: float) -> bool:
         self._watch(aim, cell, state, now)
         plugging = self._charging.step(state, now, on_charger=False, leaves=aim not in (None, cell))
         if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
@@ -186,7 +223,7 @@ class Supervisor:
             return False
         self.order = None
         unplugging = None if self._is_held_back(cell, now) else lambda: self._unplugging(cell, state)
-        return self.relay.step(state, now, unplugging)
+        return relay.step(state, now, unplugging)
 
     def _is_held_back(self, cell: Cell, now: float) -> bool:
         is_on_a_pad = self._works_while_charging and cell not in self._chart.floor.chargers
@@ -301,7 +338,7 @@ class Supervisor:
                 self._order_lift(aim, state, now)
             return
         goal = aim.cell if isinstance(aim, Lift) else aim
-        if self.relay and self._chart.floor.reachable[cell]:
+        if self.relay:
             self.needs_the_pilot = goal != cell or not self.has_reached(cell, state)
             if self.needs_the_pilot:
                 return
@@ -378,7 +415,7 @@ class Supervisor:
     def _unplugging(self, cell: Cell, state: State) -> list[Body]:
         sheet, stop = self._writer.sheet, Kind.STOP_CHARGING
         is_needed = self._orders.count > _PLAIN_ATTEMPTS or not sheet.offers(stop, "INSTANT")
-        is_needed |= self.relay is not None and self.relay.failures > 0
+        is_needed |= any(relay.failures > 0 for relay in self.relays)
         return (
             self._plugging(stop, cell) if state.charging and is_needed and sheet.offers(stop, "NODE") else []
         )
