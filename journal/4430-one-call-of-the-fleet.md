@@ -37,8 +37,7 @@ On the large site all five keepers called at first, and not only one. That is th
 The call changed which frames a simulated robot lost. One at the edge of a station's range then missed both confirmations of its plan, and crawled for three more minutes (bug 2501). A station now says that answer three times. The table is from before that change.
 
 ## What is left
-The tester of vehicles refuted the claim that nobody can notice such a snapshot. The test's two histories leave out the owner's own disk, on which a stored roll would tell them apart. So it is an open bug, and storing the roll there is the fix to try.
-
+The tester of vehicles refuted the claim that nobody can notice such a snapshot. The test's two histories left out the owner's own disk. The roll is now stored there too ([4431](bugs/4431-lost-disks-gave-rival-grants.md)), so a holder is forgotten only if that disk has gone back unnoticed as well.
 
 Beside the snapshot, the call goes by the caller's plan. If all stations and all other robots go back to a plan that lacks the holder, only an owner that overhears the holder waits for it.
 

@@ -4,6 +4,8 @@
  * The roll has one robot, or none. The model asserts that an owner which has read its roll after a start has
  * that robot on it, if the robot may hold a grant. Every keeper may restart, and all may lose their
  * disks, which are then empty or known to be copies. After a *snapshot*, a disk is old and seems intact.
+ * With OWN_DISK the owner has its own record too, which it may lose, but not to a snapshot. Without that, the
+ * model shows what the keepers alone achieve, as they must when the owner's disk goes back unnoticed.
  * The call of the whole fleet is one of `fleet_calls.py`, and its caller may serve any life of the owner.
  *
  * A write reaches a keeper at once, or it stays on the wire and comes at any time, any number of times. The
@@ -31,6 +33,24 @@ bool has_read, listed;
 byte answered, current, naming; /* the keepers that were read, those with a current record, and those that name it */
 byte intact;                    /* those with an intact record */
 byte stored;                    /* the keepers that have stored the present listing */
+
+#ifdef OWN_DISK
+bool has_own_record = true, own_record;
+#ifdef GRANT_BEFORE_THE_OWN_DISK_HAS_IT
+#define IS_ON_ITS_OWN_DISK true
+#else
+#define IS_ON_ITS_OWN_DISK own_record
+#endif
+#else
+#define has_own_record true
+#define own_record false
+#define IS_ON_ITS_OWN_DISK true
+#endif
+#ifdef DO_WITHOUT_THE_OWN_RECORD
+#define MAY_GO_BY_DISKS true
+#else
+#define MAY_GO_BY_DISKS has_own_record
+#endif
 
 /* The keepers. A record is current if `written_by` is not 0. */
 bool record[3];
@@ -123,13 +143,18 @@ active proctype caller() {
 
 active proctype owner() {
     do
-    :: d_step { !has_read && (count(current) >= 2 || count(answered) >= DISKS_NEEDED && count(intact) >= INTACT_NEEDED) ->
-            listed = (count(current) >= 2 -> naming & current : naming) != 0;
+    :: d_step { !has_read && (count(current) >= 2 ||
+                MAY_GO_BY_DISKS && count(answered) >= DISKS_NEEDED && count(intact) >= INTACT_NEEDED) ->
+            listed = (count(current) >= 2 -> naming & current : naming | own_record) != 0;
             assert(listed || !may_hold);
             has_read = true; forget_the_reads }
     :: d_step { !has_read && IS_SERVED -> assert(!may_hold); has_read = true; forget_the_reads }
     :: d_step { has_read && !listed && serial < SERIALS -> serial++; listed = true }
-    :: d_step { listed && count(stored) >= NEEDED -> may_hold = true }
+#ifdef OWN_DISK
+    :: d_step { has_read -> has_own_record = true; own_record = listed }
+    :: d_step { !has_read -> has_own_record = false; own_record = false }
+#endif
+    :: d_step { listed && count(stored) >= NEEDED && IS_ON_ITS_OWN_DISK -> may_hold = true }
     :: may_hold = false
     :: d_step { listed && !may_hold && serial < SERIALS -> serial++; listed = false; stored = 0 }
     :: d_step { life <= RESTARTS ->

@@ -13,6 +13,7 @@ MODEL = Path(__file__).with_name("grants.pml")
 ROLL = MODEL.with_name("roll.pml")
 NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
 ONE_SNAPSHOT = "LOST_DISKS=1 SNAPSHOTS=1 NO_CALLS"
+TWO_SNAPSHOTS = "OWN_DISK LOST_DISKS=2 SNAPSHOTS=2 NO_CALLS RESTARTS=1"
 CONTACT = "pan:1: assertion violated (((base[me]+"
 
 
@@ -95,7 +96,7 @@ def test_each_good_ending_is_reached(ending, tmp_path):
     assert "pan:1: assertion violated" in report and CONTACT not in report
 
 
-@pytest.mark.parametrize("disks", ["LOST_DISKS=3 RESTARTS=1", ONE_SNAPSHOT])
+@pytest.mark.parametrize("disks", ["LOST_DISKS=3 RESTARTS=1", ONE_SNAPSHOT, TWO_SNAPSHOTS])
 def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(disks, tmp_path):
     report = spin(tmp_path, *disks.split(), model_file=ROLL)
     assert "errors: 0" in report
@@ -112,7 +113,9 @@ def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(disks, tmp
         "TAKE_AN_EARLIER_LIFES_CALL RESTARTS=1",
         f"KEEP_A_ROLL_FOR_AN_EARLIER_LIFE {ONE_SNAPSHOT}",
         f"KEEP_AN_OLDER_SERIAL {ONE_SNAPSHOT}",
-        "LOST_DISKS=2 SNAPSHOTS=1 NO_CALLS",  # a limit, and no bug
+        f"GRANT_BEFORE_THE_OWN_DISK_HAS_IT {TWO_SNAPSHOTS}",
+        f"DO_WITHOUT_THE_OWN_RECORD {TWO_SNAPSHOTS}",
+        "LOST_DISKS=2 SNAPSHOTS=1 NO_CALLS",  # a limit, if the owner's disk goes back unnoticed too
     ],
 )
 def test_each_rule_of_the_keepers_is_needed(bug, tmp_path):

@@ -29,7 +29,7 @@ class Disk(dict):
 class Site:
     def __init__(self):
         self.now, self.lives, self.holders, self.cut_off, self.sent = 0.0, {}, set(), set(), []
-        self.disks, self.keepers = {keeper: Disk() for keeper in KEEPERS}, {}
+        self.disks, self.keepers = {station: Disk() for station in (*KEEPERS, OWNER)}, {}
         self.restart(*KEEPERS, OWNER)
         self.roll.on_fleet_called(self.lives[OWNER])
         self.run(1)
@@ -37,12 +37,11 @@ class Site:
     def restart(self, *nodes):
         for node in nodes:
             life = self.lives[node] = self.lives.get(node, 0) + 1
+            rolls = take_rolls_from(disk := self.disks[node])
+            disk.pop(DISK_RESTORED, None)  # as the station's ledgers do
+            self.keepers[node] = Keeper(life, disk, rolls, call, self.reply_of(node))
             if node == OWNER:
-                self.roll = Roll(life, KEEPERS, self.to_keeper, lambda: self.holders)
-            else:
-                rolls = take_rolls_from(disk := self.disks[node])
-                disk.pop(DISK_RESTORED, None)  # as the station's ledgers do
-                self.keepers[node] = Keeper(life, disk, rolls, call, self.reply_of(node))
+                self.roll = Roll(OWNER, life, KEEPERS, rolls.get(OWNER), self.to_keeper, lambda: self.holders)
         self.run(3.5)
 
     def to_keeper(self, node, message):
@@ -123,16 +122,56 @@ def test_three_lost_disks_prove_nothing_so_the_owner_waits_for_a_call_of_the_fle
     assert site.roll.inherited == set()
 
 
-def test_snapshots_of_three_keepers_look_like_a_power_cut_before_which_nothing_was_granted():
+def gone_back(*stations):
+    """Robot 7 is granted while two keepers are cut off, and these stations then go back to snapshots."""
+    site = Site()
+    snapshots = {station: Disk(site.disks[station]) for station in stations}
+    site.cut_off = {103, 104}
+    assert site.ask(7)
+    site.disks |= snapshots
+    site.cut_off = set()
+    return site
+
+
+def test_an_owner_knows_its_holders_though_its_keepers_have_gone_back_to_snapshots():
+    """Bug 4431."""
+    site = gone_back(*KEEPERS)
+    site.restart(*KEEPERS, OWNER)
+    assert site.roll.inherited == {7}
+
+
+@pytest.mark.parametrize("fate", [{}, {DISK_RESTORED: b""}], ids=["empty", "restored"])
+def test_an_owner_that_has_lost_its_own_record_believes_no_keepers_disk(fate):
+    site = gone_back(*KEEPERS)
+    site.disks[OWNER] = Disk(site.disks[OWNER] | fate if fate else {})
+    site.restart(*KEEPERS, OWNER)
+    assert site.roll.inherited is None and (100, CallFleet()) in site.sent
+
+
+def test_an_owner_that_has_lost_its_own_record_believes_current_ones():
+    site = Site()
+    assert site.ask(7)
+    site.disks[OWNER].clear()
+    site.restart(OWNER)
+    assert site.roll.inherited == {7}
+
+
+def test_a_robot_may_be_granted_only_once_the_owners_own_disk_has_it():
+    site = Site()
+    site.disks[OWNER].is_full = True
+    assert not site.ask(7)
+    site.disks[OWNER].is_full = False
+    assert site.ask(7)
+
+
+def test_snapshots_of_the_owner_and_three_keepers_look_like_a_power_cut_before_which_nothing_was_granted():
     """No owner can tell these histories apart, though only one of them has a holder."""
-    calm, granted = Site(), Site()
-    snapshots = {keeper: Disk(granted.disks[keeper]) for keeper in (100, 101, 102)}
-    granted.cut_off = {103, 104}
-    assert granted.ask(7)
-    granted.disks |= snapshots
+    calm, granted = Site(), gone_back(100, 101, 102, OWNER)
     assert granted.disks == calm.disks and granted.lives == calm.lives
-    calm.restart(*KEEPERS, OWNER)
+    for site in calm, granted:
+        site.restart(*KEEPERS, OWNER)
     assert calm.roll.inherited == set(), "a power cut with the disks kept waits for no idle robot"
+    assert granted.roll.inherited == calm.roll.inherited
 
 
 def test_an_idle_robot_is_struck_off_and_a_holder_never():

@@ -5,7 +5,7 @@ from math import inf
 
 from skerry.grants.messages import Call, Grant, Report, Wait
 from skerry.grants.owner import Duties, Owner
-from skerry.grants.roll import Roll, Send
+from skerry.grants.roll import Roll, Rolls, Send
 from skerry.grants.search import Search
 from skerry.grants.terms import Terms
 from skerry.grants.wire import ROBOTS_A_MESSAGE, CallFleet, FleetCalled, Message, RollKept, RollRead, WaitsFor
@@ -18,11 +18,15 @@ _COMPLAIN_AFTER_S = 30.0
 
 
 class Ownership:
-    def __init__(self, context: NodeContext, terms: Terms, life: int, search: Search, send: Send) -> None:
+    def __init__(
+        self, context: NodeContext, terms: Terms, life: int, rolls: Rolls, search: Search, send: Send
+    ) -> None:
+        """`rolls` are those on this station's disk."""
         self.owner: Owner | None = None
         """It is made once the roll has been read."""
         self._context, self._search, self._send = context, search, send
-        self._roll = Roll(life, terms.keepers, self._send_for_the_roll, self._may_hold_a_grant)
+        me, may_hold = context.me, self._may_hold_a_grant
+        self._roll = Roll(me, life, terms.keepers, rolls.get(me), self._send_for_the_roll, may_hold)
         self.overhear = self._roll.overhear
         self._duties = self._duties_under(terms)
         self._called_since = self._complain_at = -inf

@@ -1,17 +1,19 @@
 """An owner's *roll*: the robots that may hold its grants. journal/2540-an-owners-roll.md has the reasons.
 
-The owner grants only to a robot whose listing most of the *keepers* have stored. It strikes off a robot that
-holds nothing and has not asked for a while. After a start it reads the roll back, and calls only those
-robots. So a robot that is mute, or was switched off some time ago, keeps no owner from granting.
+The owner grants only to a robot whose listing is on its own disk, and on those of most of the *keepers*. It
+strikes off a robot that holds nothing and has not asked for a while. After a start it reads the roll back,
+and calls only those robots. So a robot that is mute, or was switched off some time ago, keeps no owner from
+granting.
 
 A keeper's record is *current* if the owner has written it since that keeper started. It is *intact* if the
 owner wrote it to the disk that the keeper has now. A read needs so many current records that one of them must
-have had the last write, or else as many intact ones and an answer from every keeper. An empty disk proves
-nothing. So until its read succeeds, the owner also has the whole fleet called (`fleet_calls.py`).
+have had the last write. Or else it needs as many intact ones, an answer from every keeper, and the record on
+the owner's own disk. An empty disk proves nothing. So until its read succeeds, the owner also has the whole
+fleet called (`fleet_calls.py`).
 
-A snapshot of a keeper's whole file system passes for intact. If three keepers' disks go back at once and one
-is a snapshot, the records may lack a holder, and nothing shows that. So an owner first listens for a moment,
-and unless its read rests on current records, it also calls the holders that it heard.
+A snapshot of a whole file system passes for intact. If the owner's disk goes back unnoticed, and so have all
+others that had a listing, the records lack that holder, and nothing shows it. So an owner first listens for a
+moment, and unless its read rests on current records, it also calls the holders that it heard.
 """
 
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
@@ -44,10 +46,18 @@ class Roll:
     """The owner's side. `robot in roll` says whether the robot may be granted."""
 
     def __init__(
-        self, life: int, keepers: Sequence[NodeId], send: Send, may_hold: Callable[[], Container[NodeId]]
+        self,
+        me: NodeId,
+        life: int,
+        keepers: Sequence[NodeId],
+        own_record: Sequence[NodeId] | None,
+        send: Send,
+        may_hold: Callable[[], Container[NodeId]],
     ) -> None:
-        """`may_hold` gives every robot that may hold a grant, of this start or an earlier one."""
+        """`may_hold` gives every robot that may hold a grant, of this start or an earlier one. The owner's
+        station has a `Keeper` even if it is none of `keepers`, and `own_record` is what that had stored."""
         self.keepers, self._may_hold = keepers, may_hold
+        self._me, self._own_record = me, own_record
         self.inherited: set[NodeId] | None = None
         """The robots that may hold a grant of an earlier start. It is None until the roll has been read."""
         self._life, self._send = life, send
@@ -106,11 +116,11 @@ class Roll:
         self._answering.add(keeper)
         reads = [self._reads[keeper] for keeper in self.keepers if keeper in self._reads]
         may_lack_the_last_write = len(self.keepers) - self._majority
-        sound = sum(read.is_current or read.is_intact for read in reads)
+        sound, own = sum(read.is_current or read.is_intact for read in reads), self._own_record
         if len(current := [read for read in reads if read.is_current]) > may_lack_the_last_write:
             self._inherit({robot for read in current for robot in read.robots})
-        elif len(reads) == len(self.keepers) and sound > may_lack_the_last_write:
-            self._inherit({robot for read in reads for robot in read.robots} | self._overheard)
+        elif len(reads) == len(self.keepers) and sound > may_lack_the_last_write and own is not None:
+            self._inherit(self._overheard.union(own, *(read.robots for read in reads)))
 
     def on_fleet_called(self, life: int) -> None:
         """A holder that was overheard may be one that this station's plan lacks."""
@@ -127,7 +137,8 @@ class Roll:
             self._lives[keeper], self._kept[keeper], self._send_at = life, 0, -inf
         self._kept[keeper] = max(self._kept.get(keeper, 0), kept.serial)
         serials = sorted((self._kept.get(keeper, 0) for keeper in self.keepers), reverse=True)
-        self._stored_serial = max(self._stored_serial, serials[self._majority - 1])
+        stored = min(serials[self._majority - 1], self._kept.get(self._me, 0))
+        self._stored_serial = max(self._stored_serial, stored)
 
     def step(self, now: float) -> float:
         """Says when to call it again. It must also be called every few seconds."""
@@ -137,15 +148,18 @@ class Roll:
             self._revise(now)
         if not (lagging := self._lagging()):
             return inf
-        if now < self._send_at:
-            return self._send_at
+        if now >= self._send_at:
+            self._repeat(lagging, now)
+        awaits_its_disk = self.inherited is not None and self._me in lagging  # a sync's end wakes no station
+        return min(self._send_at, now + _SYNC_GAP_S if awaits_its_disk else inf)
+
+    def _repeat(self, lagging: Sequence[NodeId], now: float) -> None:
         self._send_at = now + _REPEAT_S
         if self.inherited is None:
             self._read(now)
         elif len(self._listed) <= ROBOTS_A_MESSAGE:  # what was read from several keepers may be longer
             for keeper in lagging:
                 self._send(keeper, KeepRoll(self._lives.get(keeper, 0), self._serial, tuple(self._listed)))
-        return self._send_at
 
     def _read(self, now: float) -> None:
         """All owners ask the first keeper that answers, so that one call of the fleet serves them."""
@@ -157,7 +171,8 @@ class Roll:
             self._send(keeper, ReadRoll())
 
     def _lagging(self) -> list[NodeId]:
-        return [keeper for keeper in self.keepers if self._kept.get(keeper, 0) < self._serial]
+        stores = self.keepers if self._me in self.keepers else (*self.keepers, self._me)
+        return [store for store in stores if self._kept.get(store, 0) < self._serial]
 
     @property
     def _majority(self) -> int:
@@ -165,7 +180,9 @@ class Roll:
 
 
 class Keeper:
-    """It stores the rolls of all owners. `when_synced` acts once the disk has all that was committed."""
+    """It stores the rolls of all owners, or only that of its own station.
+
+    `when_synced` acts once the disk has all that was committed."""
 
     def __init__(
         self,

@@ -80,8 +80,8 @@ class TrafficStation:
         if self.ownership:
             self.ownership.on_plan(terms)
         elif self._me in terms.cells_of:
-            self.ownership = Ownership(self._context, terms, life, self._search, self._send)
-        if self._keeper is None and self._me in terms.keepers:
+            self.ownership = Ownership(self._context, terms, life, ports.rolls, self._search, self._send)
+        if self._keeper is None and (self.ownership or self._me in terms.keepers):
             self._keeper = Keeper(life, ports.disk, ports.rolls, ports.when_synced, self._send)
 
     @property
