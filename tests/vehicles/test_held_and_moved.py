@@ -70,6 +70,24 @@ def test_a_vehicle_that_is_pushed_back_while_its_robot_is_frozen_has_no_order_wh
     expect(not robot.agv.nodes, robot.agv.nodes)
 
 
+def test_a_vehicle_that_is_pushed_while_its_robot_is_frozen_gets_the_messages_of_one_that_is_not():
+    """Bug 4270. Both have to drive their whole base, so only an order that crawls would be safe for both."""
+
+    def messages(*, is_pushed):
+        fleet, robot, route = under_way()
+        robot.wired.is_up, robot.step = False, robot.wired.tick
+        if is_pushed:
+            robot.agv.catch("e-stop")
+            fleet.advance(fleet.now + 0.5)
+            robot.agv.push_to(route[0])
+        fleet.advance(fleet.now + 3)
+        limits = [[edge["maximumSpeed"] for edge in order["edges"]] for order in robot.agv.orders]
+        return limits, robot.agv.times_of("cancelOrder")
+
+    limits, _ = calm = messages(is_pushed=False)
+    assert messages(is_pushed=True) == calm and max(limits[-1]) > 1
+
+
 def test_a_paused_vehicle_that_nobody_moves_gets_no_cancel_that_might_end_its_pause():
     fleet, robot, _ = under_way()
     robot.agv.catch("pause")
