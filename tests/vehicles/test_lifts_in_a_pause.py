@@ -1,9 +1,17 @@
 """In a pause a lift that is running may finish, and no order starts a vehicle. This is bug 4036."""
 
+from dataclasses import replace
+from math import pi
+
 import pytest
 
 from skerry.model.standing_orders import StandingOrders
+from tests.induct.fake_site import EJECT
+from tests.induct.fakes import HOME
 from tests.vehicles import habits
+from tests.vehicles.habits import having
+from tests.vehicles.piloted import with_pilots
+from tests.vehicles.rigs import AgvSite
 from tests.vehicles.test_load_positions import AgvRig, variant
 from tests.vehicles.two_decks import TwoDecks
 
@@ -75,3 +83,39 @@ def test_a_lift_that_is_running_ends(restarts):
         rig.agv.end_lift(rig.agv.lift[0])
         rig.restart()
     assert rig.is_delivered("A", 10)
+
+
+def paused_in_its_turn_to_the_chute(monkeypatch, has_a_sensor):
+    """The chute has ordered the unloading, and the vehicle has yet to be told to drop."""
+    with_pilots(monkeypatch)
+    context, orders = AgvSite.context, StandingOrders()
+    monkeypatch.setattr(AgvSite, "context", lambda *more: replace(context(*more), orders=orders))
+    site = AgvSite(monkeypatch, having() if has_a_sensor else having(habits.NoSensor))
+    site.wired.pilot.on_plan(site.floor, {site.floor.cell_of(EJECT): pi / 2})
+    site.submit("P")
+    site.run(100, until=lambda: site.hardware[EJECT].driver._end.orders and 0.3 < site.agv.theta < 1.2)
+    assert site.places["P"] == 0 and not site.agv.lift
+    orders.has_a_pause = orders.fleet_is_paused = True
+    site.run(5)
+    return site, orders
+
+
+@pytest.mark.parametrize("has_a_sensor", [True, False])
+@pytest.mark.parametrize("for_s", [2, 40])
+def test_a_drop_that_a_pause_has_held_back_is_not_made_at_a_drained_chute(monkeypatch, for_s, has_a_sensor):
+    """Bug 4491. After the longer time, the chute has called the unloading off."""
+    site, orders = paused_in_its_turn_to_the_chute(monkeypatch, has_a_sensor)
+    site.ask(HOME, "drain_chute", EJECT, True)
+    site.run(20)
+    orders.has_a_pause = orders.fleet_is_paused = False
+    assert site.follow("P", for_s=for_s) == ["picked_up"] and site.places["P"] == 0
+    assert bool(site.hardware[EJECT].driver._end.orders) == (for_s == 2)
+    site.ask(HOME, "drain_chute", EJECT, False)
+    assert site.follow("P") == ["delivered"]
+
+
+@pytest.mark.parametrize("has_a_sensor", [True, False])
+def test_it_is_made_at_once_at_a_chute_that_is_still_open(monkeypatch, has_a_sensor):
+    site, orders = paused_in_its_turn_to_the_chute(monkeypatch, has_a_sensor)
+    orders.has_a_pause = orders.fleet_is_paused = False
+    assert site.follow("P", for_s=15) == ["delivered"]

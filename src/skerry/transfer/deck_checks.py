@@ -219,16 +219,17 @@ def _is_named_in_its_place(deck: Deck, pose: Pose, number: int) -> bool:
     return is_unique and sensor.load_id == position.load_id != ""
 
 
-def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
+def undone(deck: Deck, lift: Lift, pose: Pose, *, is_unordered: bool = False) -> Deck:
     """Takes a lift for one that never began, so that its station can order it again.
 
     A pick at a blind stand may have knocked its parcel off, and a repeat would get the next. It is given up.
+    With no sensor, the label is kept only if the lift `is_unordered`: the vehicle has never been told of it.
     """
     if lift.action == "pick" and deck.goes_by_order:
         return salvaged(deck, pose, only_the_lift=True)
     position, sensor = deck.at(lift.position), pose.sensor(lift.position)
     label = None if lift.action == "pick" else position.label or sensor.label or UNKNOWN_PARCEL
-    label = UNKNOWN_PARCEL if sensor.loaded is None else label
+    label = UNKNOWN_PARCEL if sensor.loaded is None and not is_unordered else label
     holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)
     needs_a_drop = lift.station == "reject" and bool(position.has_vanished or sensor.loaded)
     deck = deck.with_position(lift.position, replace(position, label=label, has_vanished=needs_a_drop))

@@ -42,7 +42,7 @@ class PausedChassis:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         lift = aim if isinstance(aim, Lift) else None
-        is_put_off = lift is not None and self._orders.has_a_pause and not self._may_go_on(lift)
+        is_put_off = lift is not None and self.puts_off(lift)
         self._lift = None if is_put_off else lift
         if is_put_off:
             self._goal, self._pose = None, (pose := self._chassis.pursue(None, now))
@@ -55,6 +55,9 @@ class PausedChassis:
         if pose is None or pose.restarted or self._must_stand(pose) == stood:  # it says `restarted` only once
             return pose
         return self._approach(aim, now)
+
+    def puts_off(self, lift: Lift) -> bool:
+        return self._orders.has_a_pause and not self._may_go_on(lift)
 
     def _may_go_on(self, lift: Lift) -> bool:
         pose = self._pose

@@ -74,6 +74,7 @@ class ChassisVehicle:
         self._watch = LoadWatch(context, self._file)
         self._first_heard_at, self._stepped_at = inf, -inf
         self._tried: Lift | None = None  # the lift of the last step
+        self._put_off: Lift | None = None  # a drop that a pause has kept from being ordered
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._unshown_s = 0.0  # and has then waited for a sensor that may lag
         self._failed_at: str | None = None  # the station of its last drop, if that was given up
@@ -154,6 +155,7 @@ class ChassisVehicle:
         is_first, lift = end.pose is None, file.deck.lift
         if now >= self._stepped_at + PAUSE_S:
             end.on_interrupted()
+        self._ask_again_after_a_pause(lift)
         self.due_at, self._stepped_at, ask_at = inf, now, end.ask_to_resume()
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
@@ -168,6 +170,16 @@ class ChassisVehicle:
             self.due_at = min(self.due_at, now + _WATCH_LIFT_S)
         self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf, ask_at)
         return states
+
+    def _ask_again_after_a_pause(self, lift: Lift | None) -> None:
+        """The chute may have been drained, or have filled, while a pause kept its drop from being ordered."""
+        if lift is None or lift.id != self.end.unordered_drop:
+            self._put_off = None
+        elif self._pausable.puts_off(lift):
+            self._put_off = lift
+        elif self._put_off == lift:
+            self._put_off = None
+            self.end.ask_before_dropping_again()
 
     def _watch_the_pick(self, pose: Pose) -> None:
         """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
@@ -286,7 +298,10 @@ class ChassisVehicle:
         if self._route and goal is not None and not (lift or hold):
             end.pose = pose = self._pausable.follow(self._route, now)
         else:
+            is_passed_on = lift is not None and not (stops or self._pausable.puts_off(lift))
             end.pose = pose = self._pausable.pursue(None if stops else lift or goal, now)
+            if lift and is_passed_on and (pose is None or pose.begun_lift in (None, lift.id)):
+                end.unordered_drop = ""
         if pose is None:
             return None
         self._file.last_lift = pose.last_lift
@@ -391,7 +406,8 @@ class ChassisVehicle:
             if has_others and sensor.loaded and lift.action == "pick":  # which explains that load
                 self._distrust(pose, only_the_lift=True)
             else:
-                self._file.note(deck_checks.undone(self._file.deck, lift, pose))
+                is_unordered = lift.id == self.end.unordered_drop
+                self._file.note(deck_checks.undone(self._file.deck, lift, pose, is_unordered=is_unordered))
 
     def _has_lost_its_belt(self, lift: Lift) -> bool:
         """Whether it is a pick at a station that has been removed. Another may stand on that cell by now."""

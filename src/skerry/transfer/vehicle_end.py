@@ -102,6 +102,7 @@ class VehicleEnd:
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.picks_no_more = False  # likewise, but that was a pick, so it still drops what it has
         self.given_up_drop = ""  # its id
+        self.unordered_drop = ""  # the id of one that has begun here, and for which the chassis has no order
         self.fumbles = Fumbles()
         self._inquiry: Inquiry | None = None
         self.missed_pick = ""  # the id of one that has finished with nothing aboard
@@ -358,6 +359,7 @@ class VehicleEnd:
         if self._file.write(replace(deck, last_position=lift.position)):
             self._context.recorder.event(lift.action, task=parcel and parcel.task, at=lift.station)
             self.hold, self._inquiry, self._cleared_at = None, None, self._now
+            self.unordered_drop = lift.id if lift.delivers else ""
             self._defer_stop(0.0)
 
     def random_name(self) -> bytes:
@@ -491,7 +493,8 @@ class VehicleEnd:
         if go.hold.hex() == self.given_up_drop:  # so what its chute counts from now on is no delivery
             return Ended(go.nonce, False)
         may_be_used = go.deck and go.hold in self._inherited
-        if is_blind(pose) and (go.begun or may_be_used) and not go.is_waiting:
+        may_be_made = (go.begun or may_be_used) and go.hold.hex() != self.unordered_drop
+        if is_blind(pose) and may_be_made and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and (self.stays_away or self.picks_no_more or self.fumbles.rule_out(go.hold)):
             return Ended(go.nonce, False)
