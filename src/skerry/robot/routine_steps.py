@@ -26,7 +26,8 @@ class RoutineSteps:
         if now >= min(self._due, self._report_at):
             self._step_orders(now)
         if now >= (vehicle_due := self._vehicle.due_at):
-            self._step_vehicle(now)
+            if not self._step_vehicle(now):
+                return self._step_in_full(now, frames)
             vehicle_due = self._vehicle.due_at
         due = min(self._due, self._report_at, self._read_at)
         if now >= min(due, float(self._plan_port.idle_until)):
@@ -41,7 +42,8 @@ class RoutineSteps:
     def _step_orders(self, now: float) -> None:
         raise NotImplementedError
 
-    def _step_vehicle(self, now: float) -> None:
+    def _step_vehicle(self, now: float) -> bool:
+        """True if all that came of it is a report that has been put aside."""
         raise NotImplementedError
 
     def _step_in_full(self, now: float, frames: Sequence[bytes]) -> float:
