@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.floors.layout import Bay
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
@@ -16,10 +17,11 @@ ROWS = [
 FLEET = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\nstations.berths = 2\n[traffic]"
 
 
-def site_with_a_line() -> SimSite:
-    """Robots 0 and 1 are in the berths, robot 2 is at the head of the line, and robot 3 is behind it."""
+def site_with_a_line(robots: int = 4) -> SimSite:
+    """Robots 0 and 1 are in the berths, robot 2 is at the head of the line, and the others are behind it."""
     empty = fleet_setup_of(ROWS, FLEET, [(0, 5)])
-    site = SimSite(fleet_setup_of(ROWS, FLEET, list(map(empty.floor.xy, empty.layout.bays[HOME].cells[:4]))))
+    starts = list(map(empty.floor.xy, empty.layout.bays[HOME].cells[:robots]))
+    site = SimSite(fleet_setup_of(ROWS, FLEET, starts))
     site.run(5)
     return site
 
@@ -47,3 +49,36 @@ def test_nobody_passes_a_robot_that_is_heard():
     assert third_loading_s(site, robot=2) < 8
     site.run(10)
     assert site.simulation.writer.history().counters["robot_passed_in_line"] == 0
+
+
+def cell_of(site: SimSite, robot: int) -> int:
+    return site.physics.holds.cell(robot, site.now)
+
+
+def bay_of(site: SimSite) -> Bay:
+    return site.simulation.fleet_setup.layout.bays[HOME]
+
+
+@pytest.mark.parametrize("dead", [(2,), (3,), (4,), (2, 4), (3, 4)], ids=str)
+def test_a_robot_passes_silent_ones_once_there_is_room_before_them_though_no_parcel_waits(dead):
+    site = site_with_a_line(6)
+    site.simulation.inject(FaultSpec(kind="crash"), list(dead))
+    site.run(10)
+    line = bay_of(site).line
+    assert cell_of(site, 5) == line[3]
+    for task in ("P1", "P2"):
+        site.save(task)
+    before_them = bay_of(site).cells[: dead[0]]
+    assert site.run(20, lambda: cell_of(site, 5) in before_them)
+
+
+@pytest.mark.parametrize("dead", [2, 3, 4])
+def test_a_robot_that_comes_back_joins_no_line_behind_a_silent_one(dead):
+    site = site_with_a_line(dead + 1)
+    site.simulation.inject(FaultSpec(kind="crash"), [dead])
+    site.run(3)
+    for number in range(2 * dead):
+        site.save(f"P{number}")
+    behind = set(bay_of(site).line[dead - 1 :])
+    assert not site.run(60, lambda: any(cell_of(site, one) in behind for one in range(dead)), step_s=0.2)
+    assert site.simulation.writer.history().counters["robot_passed_in_line"]

@@ -39,12 +39,10 @@ def test_it_takes_a_free_lane_of_a_wide_aisle(dead_x):
     expect(site.run(100, lambda: vehicle.x > 17), "it goes round in circles")
 
 
-@pytest.mark.parametrize(
-    "body_m", [0.7, pytest.param(0.6, marks=known_issue(4103, "closing up and backing count as moves"))]
-)
+@pytest.mark.parametrize("body_m", [0.7, 0.6])
 def test_it_passes_the_head_of_a_belts_line_once_a_parcel_waits(body_m):
     """The shorter vehicles leave a gap that is longer than a scanner's field, so the second closes up."""
     site = with_a_parcel(ROWS, f"body_m = {body_m}\nposition_error_m = 0", (7, 0), (5, 0))
     vehicle = site.physics.fleet.vehicles[LIVING]
     assert site.run(30, lambda: vehicle.x < 6.5)
-    expect(site.run(100, site.physics.carriers), f"it is still at {vehicle.x:.2f}, {vehicle.y:.2f}")
+    assert site.run(100, site.physics.carriers), f"it is still at {vehicle.x:.2f}, {vehicle.y:.2f}"

@@ -135,6 +135,19 @@ def test_an_awaited_robot_passes_a_dead_one_in_the_line(seed):
     assert fleet.counted == ["robot_passed_in_line"]
 
 
+@pytest.mark.parametrize("place", [0, 1, 2])
+@pytest.mark.parametrize("berth", [0, 1])
+def test_with_no_radio_a_robot_passes_a_dead_one_in_the_line_and_another_in_a_berth(place, berth):
+    bay = bay_of(fleet := Fleet(HALL, [(0, 5)], TWO_BERTHS), fleet.floor.inducts[0])
+    cells = bay.line[place + 1], bay.line[place], bay.berths[berth]
+    fleet = Fleet(HALL, list(map(fleet.floor.xy, cells)), TWO_BERTHS)
+    robot, *dead = fleet.robots
+    for other in dead:
+        other.is_dead = True
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(40, lambda: robot.is_there)
+
+
 @SEEDS
 def test_a_robot_drives_round_a_wall_of_dead_ones(seed):
     fleet = Fleet(HALL, [(2, 9), *((11, y) for y in range(5, 11))], seed=seed)

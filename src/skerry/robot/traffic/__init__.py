@@ -5,6 +5,7 @@ manoeuvres   what they have in common; driving off, and leaving a jam
 rests        parking, or driving round where there is no parking
 errands      what a job asks for: a charger, or any other place that takes one robot
 visit        lines and berths
+passing      how a robot gets past one that has stopped in a line
 lights       when a robot stops for a light, waits in its line, or comes back later
 meetings     who turns round when two meet in a passage
 driver       follows one route, notices when it is blocked, and finds a way round
