@@ -59,17 +59,17 @@ def bay_of(site: SimSite) -> Bay:
     return site.simulation.fleet_setup.layout.bays[HOME]
 
 
-@pytest.mark.parametrize("dead", [(2,), (3,), (4,), (2, 4), (3, 4)], ids=str)
+@pytest.mark.parametrize("dead", [(2,), (3,), (4,), (2, 3), (3, 4)], ids=str)
 def test_a_robot_passes_silent_ones_once_there_is_room_before_them_though_no_parcel_waits(dead):
-    site = site_with_a_line(6)
+    last = dead[-1] + 1
+    site = site_with_a_line(last + 1)
     site.simulation.inject(FaultSpec(kind="crash"), list(dead))
     site.run(10)
-    line = bay_of(site).line
-    assert cell_of(site, 5) == line[3]
+    cells = bay_of(site).cells
+    assert cell_of(site, last) == cells[last]
     for task in ("P1", "P2"):
         site.save(task)
-    before_them = bay_of(site).cells[: dead[0]]
-    assert site.run(20, lambda: cell_of(site, 5) in before_them)
+    assert site.run(20, lambda: cell_of(site, last) in cells[: dead[0]])
 
 
 @pytest.mark.parametrize("dead", [2, 3, 4])

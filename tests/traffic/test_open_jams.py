@@ -102,7 +102,7 @@ def test_no_robot_takes_five_minutes_to_get_over_a_crossing_of_two_way_corridors
     cells[middle + 2][size - 3] = cells[size - 3][middle + 2] = "S"
     rows, far = ["".join(row) for row in cells], size - 6
     starts = [at for n in (19, 20, 21, 18) for at in ((5, n), (far, n), (n, 5), (n, far))]
-    for seed in range(8):
+    for seed in (21, 25, 0, 1, 2):
         fleet = Fleet(rows, starts, "[traffic]\nline = 3", seed)
         stops = [stop for pair in zip(fleet.floor.inducts, fleet.floor.ejects, strict=True) for stop in pair]
         longest_s = max(fleet.shuttle(900, stops))

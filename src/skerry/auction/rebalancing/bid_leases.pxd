@@ -6,6 +6,7 @@ cdef Py_ssize_t _HEAD_BYTES, _BITMAP_BYTES, _BLOCK_BYTES, _BLOCKS
 
 @cython.final
 cdef class BidLeases:
+    cdef readonly double advanced_s
     cdef public long long bidder
     cdef long long _interval
     cdef public list _bitmaps

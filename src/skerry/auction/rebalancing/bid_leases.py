@@ -21,12 +21,20 @@ _BITMAP_BYTES = CAPACITY[Kind.ROBOT] // 8
 _BLOCK_BYTES = 160
 """A frame has one block, so on a site of over 1,280 robots the blocks take turns."""
 _BLOCKS = _BITMAP_BYTES // _BLOCK_BYTES + 1
+_RENEWAL_TAKES_S = 1.2
+
+
+def renewal_due_s(logical_now_s: float) -> float:
+    """The start of the latest interval whose bits have had the time to come from robots nearby."""
+    return interval_at(logical_now_s - _RENEWAL_TAKES_S) * INTERVAL_S
 
 
 class BidLeases:
     def __init__(self) -> None:
         self.bidder: NodeId = NOBODY
         """This node, while it bids ahead."""
+        self.advanced_s = 0.0
+        """The logical time at which a bitmap last came or was wanted, which is several times a second."""
         self._interval = 0
         self._bitmaps = [bytearray() for _ in range(INTERVALS_KEPT)]
         """This interval's, and then the earlier ones. Each ends with its last bit."""
@@ -81,7 +89,7 @@ class BidLeases:
         return True
 
     def _advance(self, logical_now_s: float) -> None:
-        interval = interval_at(logical_now_s)
+        self.advanced_s, interval = logical_now_s, interval_at(logical_now_s)
         if interval > self._interval:
             for _ in range(min(interval - self._interval, INTERVALS_KEPT)):
                 self._bitmaps = [bytearray(), *self._bitmaps[:-1]]

@@ -11,9 +11,10 @@ import math
 from collections.abc import Sequence
 from statistics import fmean
 
-from skerry.auction.consensus.leases import INTERVAL_S, interval_at
+from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, Adverts, RobotIntent, StationDemand
+from skerry.auction.rebalancing.bid_leases import renewal_due_s
 from skerry.auction.rebalancing.charge_price import ChargePrice
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.load_sizes import LoadSizes
@@ -28,9 +29,8 @@ _COUNT_EVERY_S = 0.5
 _FEW = 2
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
-_RENEWAL_TAKES_S = 1.2
 _IN_EARSHOT_S = 20.0
-"""The renewal of a robot that is within the second of the dock gets here within the first."""
+"""The renewal of a robot that is so near the dock gets here by the time that it is due."""
 _LONGEST_GAP_S = 60.0
 _LEAST_REGION = 4.0
 """In stations. A lone station's own shortage is in its values already, and must not count twice."""
@@ -129,7 +129,7 @@ class DemandAdvertiser:
 
         That one's intent would stand until it was due, and meanwhile nobody would come in its place.
         """
-        due_s = interval_at(logical_now_s - _RENEWAL_TAKES_S) * INTERVAL_S
+        due_s = renewal_due_s(logical_now_s)
         docked, stopped = [], []
         for intent in self.inbound(logical_now_s):
             heard_s = max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot))

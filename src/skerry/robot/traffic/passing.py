@@ -2,7 +2,8 @@
 
 At a bay that is off the road it heads for the nearest berth, since the places just beyond the stopped robot
 may be open only by way of a berth. If that berth is taken it steps back into the line, beyond the stopped
-robot. If it can't, it waits beside the berth for one turn, and then tries the next.
+robot. If it can't, it waits beside the berth for one turn, and then tries the next. A spare robot has the time
+to try the next at once, and leaves the nearest to one that is awaited.
 
 In a lane it would hold up others by waiting there, so it only joins the line again just beyond that robot.
 """
@@ -15,6 +16,9 @@ from skerry.floors.layout import Bay
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.manoeuvres import NEARBY
 
+_NEAR_THE_BERTHS = 2  # places in the line. A robot that passes an unknown place keeps out of the others
+_OUT_OF_THE_LINE_S = 30.0
+
 
 class Passing:
     def __init__(
@@ -24,11 +28,14 @@ class Passing:
         told of that robot."""
         self._driver, self._bay, self._stopped, self._turn_s = driver, bay, stopped, turn_s
         self._from = driver.state.cell
-        self._beyond = way if stopped is None else way[way.index(stopped) + 1 :]
+        self._beyond = way[-_NEAR_THE_BERTHS - 1 :] if stopped is None else way[way.index(stopped) + 1 :]
         self._untried = list(bay.berths)
         self.waits = False
         """It stands beside a berth for that one's turn."""
-        if stopped is not None:
+        if stopped is None:
+            for cell in bay.line[_NEAR_THE_BERTHS:]:
+                driver.shun(cell, _OUT_OF_THE_LINE_S)
+        else:
             driver.obstacles.take_to_stay(stopped, driver.now)
         if bay.is_off_the_road:
             self._head_for_a_berth()
@@ -46,7 +53,7 @@ class Passing:
     def has_failed(self) -> bool:
         return not self._untried
 
-    def step(self) -> None:
+    def step(self, *, is_awaited: bool) -> None:
         driver, bay, berth = self._driver, self._bay, self._driver.blocker
         self.waits = False
         if berth is None or berth not in bay.berths or not bay.is_off_the_road:
@@ -55,7 +62,8 @@ class Passing:
         if step_into_the_line(driver, self._beyond):
             return
         is_in_its_way = driver.here in bay.exits[bay.berths.index(berth)]
-        self.waits = not (is_in_its_way or driver.is_past(driver.blocked_at + self._turn_s))
+        may_wait = not is_in_its_way and (is_awaited or len(self._untried) == 1)
+        self.waits = may_wait and not driver.is_past(driver.blocked_at + self._turn_s)
         if not self.waits:
             # If its way to another berth leads through one that it has tried, there is none left to try.
             self._untried = [one for one in self._untried if one != berth] if berth in self._untried else []
