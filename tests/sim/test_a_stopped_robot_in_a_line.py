@@ -14,14 +14,15 @@ ROWS = [
     ".....S..............",
     "....................",
 ]
+FAR_CHUTE = [*ROWS[:2], *ROWS[2:3] * 30, *ROWS[2:]]
 FLEET = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\nstations.berths = 2\n[traffic]"
 
 
-def site_with_a_line(robots: int = 4) -> SimSite:
+def site_with_a_line(robots: int = 4, rows: list[str] = ROWS) -> SimSite:
     """Robots 0 and 1 are in the berths, robot 2 is at the head of the line, and the others are behind it."""
-    empty = fleet_setup_of(ROWS, FLEET, [(0, 5)])
+    empty = fleet_setup_of(rows, FLEET, [(0, 5)])
     starts = list(map(empty.floor.xy, empty.layout.bays[HOME].cells[:robots]))
-    site = SimSite(fleet_setup_of(ROWS, FLEET, starts))
+    site = SimSite(fleet_setup_of(rows, FLEET, starts))
     site.run(5)
     return site
 
@@ -62,14 +63,14 @@ def bay_of(site: SimSite) -> Bay:
 @pytest.mark.parametrize("dead", [(2,), (3,), (4,), (2, 3), (3, 4)], ids=str)
 def test_a_robot_passes_silent_ones_once_there_is_room_before_them_though_no_parcel_waits(dead):
     last = dead[-1] + 1
-    site = site_with_a_line(last + 1)
+    site = site_with_a_line(last + 1, FAR_CHUTE)
     site.simulation.inject(FaultSpec(kind="crash"), list(dead))
     site.run(10)
     cells = bay_of(site).cells
     assert cell_of(site, last) == cells[last]
     for task in ("P1", "P2"):
         site.save(task)
-    assert site.run(20, lambda: cell_of(site, last) in cells[: dead[0]])
+    assert site.run(30, lambda: cell_of(site, last) in cells[: dead[0]])
 
 
 @pytest.mark.parametrize("dead", [2, 3, 4])

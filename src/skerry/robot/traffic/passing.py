@@ -2,8 +2,7 @@
 
 At a bay that is off the road it heads for the nearest berth, since the places just beyond the stopped robot
 may be open only by way of a berth. If that berth is taken it steps back into the line, beyond the stopped
-robot. If it can't, it waits beside the berth for one turn, and then tries the next. A spare robot has the time
-to try the next at once, and leaves the nearest to one that is awaited.
+robot. If it can't, it waits beside the berth for one turn, and then tries the next.
 
 In a lane it would hold up others by waiting there, so it only joins the line again just beyond that robot.
 """
@@ -53,7 +52,7 @@ class Passing:
     def has_failed(self) -> bool:
         return not self._untried
 
-    def step(self, *, is_awaited: bool) -> None:
+    def step(self) -> None:
         driver, bay, berth = self._driver, self._bay, self._driver.blocker
         self.waits = False
         if berth is None or berth not in bay.berths or not bay.is_off_the_road:
@@ -62,8 +61,7 @@ class Passing:
         if step_into_the_line(driver, self._beyond):
             return
         is_in_its_way = driver.here in bay.exits[bay.berths.index(berth)]
-        may_wait = not is_in_its_way and (is_awaited or len(self._untried) == 1)
-        self.waits = may_wait and not driver.is_past(driver.blocked_at + self._turn_s)
+        self.waits = not (is_in_its_way or driver.is_past(driver.blocked_at + self._turn_s))
         if not self.waits:
             # If its way to another berth leads through one that it has tried, there is none left to try.
             self._untried = [one for one in self._untried if one != berth] if berth in self._untried else []
