@@ -7,7 +7,6 @@ from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.tasks import State
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.test_tombstones import end, write_tombstones
-from tests.known_issues import expect, known_issue
 
 
 def searches_for_a_read_of(attempt: int) -> int:
@@ -18,13 +17,25 @@ def searches_for_a_read_of(attempt: int) -> int:
         site, [Tombstone("tote", one, OutcomeKind.DELIVERED, EJECT) for one in range(1, attempt)]
     )
     end(site, "tote", attempt=attempt)
-    with patch.object(Tombstones, "find", autospec=True, side_effect=Tombstones.find) as find:
+    with patch.object(Tombstones, "_slots_of", autospec=True, side_effect=Tombstones._slots_of) as find:
         status = site.ask(HOME, "read", HOME, "tote", attempt=attempt).status
     assert status and status.state is State.CANCELLED
     return find.call_count
 
 
-@known_issue(4123, "every lower attempt is looked up")
 def test_ten_times_the_attempts_cost_no_more_searches():
+    """Bug 4123."""
     few, many = searches_for_a_read_of(100), searches_for_a_read_of(1000)
-    expect(many <= few, (few, many))
+    assert 0 < many <= few
+
+
+def test_one_missing_attempt_among_many_is_noticed():
+    tombstones = Tombstones()
+    held = [Tombstone("tote", one, OutcomeKind.DELIVERED, EJECT) for one in (1, 2, 2, 4, 5, 9)]
+    for key, page in tombstones.appended([*held, held[0]._replace(barcode="box", attempt=3)], 0).items():
+        tombstones.put(key, page)
+    assert tombstones.has_all("tote", range(1, 6), but=[3]) and tombstones.has_all(
+        "tote", range(4, 6), but=[]
+    )
+    assert not tombstones.has_all("tote", range(1, 6), but=[4, 6])
+    assert not tombstones.has_all("tote", range(4, 7), but=[3])

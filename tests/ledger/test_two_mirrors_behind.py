@@ -5,18 +5,15 @@ import pytest
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import HOME, FakeSite
 from tests.induct.test_tombstones import end
-from tests.known_issues import expect, known_issue
 
 ROWS = 250
 FAR, OTHER_FAR = HOME + 4, HOME + 5
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "nearest", [HOME + 1, pytest.param(HOME + 2, marks=known_issue(4122, "each throws the other out"))]
-)
+@pytest.mark.parametrize("nearest", [HOME + 1, HOME + 2])
 def test_both_are_let_in_whichever_station_is_nearest_to_each(monkeypatch, nearest):
-    """With one page under way at a time, a small ledger takes as long to fetch as a large one does."""
+    """Bug 4122. With one page under way at a time, a small ledger takes as long as a large one."""
     monkeypatch.setattr("skerry.ledger.state_transfer._PAGES_AT_ONCE", 1)
     monkeypatch.setattr("skerry.ledger.state_transfer._ROW_BYTES_A_MESSAGE", 150)
     site = FakeSite(6, robots=0)
@@ -40,4 +37,4 @@ def test_both_are_let_in_whichever_station_is_nearest_to_each(monkeypatch, neare
     site.run(120, until=lambda: site.get(HOME, "health").mirrors_in_step == 5)
     in_step = site.get(HOME, "health").mirrors_in_step
     assert site.submit("last") is StatusCode.SAVED
-    expect(in_step == 5, f"{in_step} of 5 mirrors are in step")
+    assert in_step == 5

@@ -34,6 +34,7 @@ class Acceptor:
         self._proposer = NOBODY
         self._lent: Snapshot | None = None
         self._installing: tuple[Generation, Transfer] | None = None
+        self._half_fetched: Snapshot | None = None  # so that a fetch which is cut short again and again ends
         self._fruitless = 0
         self.busy_until = -inf
 
@@ -45,7 +46,7 @@ class Acceptor:
         return least_s + _ROUND_TRIPS * self._env.wire.round_trips.longest_s
 
     def on_established(self) -> None:
-        self._fruitless = 0
+        self._fruitless, self._half_fetched = 0, None
 
     def tell(self, node: NodeId, *, refused: Ballot = NO_BALLOT) -> None:
         """Sends the latest generation to a replica that is behind."""
@@ -103,8 +104,11 @@ class Acceptor:
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:
             self.busy_until = now + self.patience_s
-            transfer = Transfer(self._owner, generation.ballot, sender, self.snapshot(), initial=True)
-            self._installing = generation, transfer
+            base = self._half_fetched or self.snapshot()
+            self._installing = (
+                generation,
+                Transfer(self._owner, generation.ballot, sender, base, initial=True),
+            )
 
     def on_page(self, page: wired.RowPage, now: float) -> None:
         if self._installing and self._holds(page.ballot):
@@ -120,7 +124,7 @@ class Acceptor:
         if not self._holds(self._ballot):
             self.finish()
         elif now >= self.busy_until:
-            self._lent = self._installing = None
+            self._stop_fetching()
             self._ballot = NO_BALLOT
         elif self._installing and not (transfer := self._installing[1]).result:
             if now >= transfer.due:
@@ -138,6 +142,12 @@ class Acceptor:
 
     def finish(self) -> None:
         self._ballot, self._proposer, self.busy_until = NO_BALLOT, NOBODY, -inf
+        self._stop_fetching()
+
+    def _stop_fetching(self) -> None:
+        if self._installing:
+            transfer = self._installing[1]
+            self._half_fetched = None if transfer.result else transfer.so_far
         self._lent = self._installing = None
 
     def _holds(self, ballot: Ballot) -> bool:

@@ -95,6 +95,11 @@ class Transfer:
         """A page that leaves this as it was is no sign of life: a bad link may pass only the small ones."""
         return self._after, self._span
 
+    @property
+    def so_far(self) -> Snapshot:
+        """The base, with what has come in its place. It is no replica's state, and serves only as a base."""
+        return Snapshot(self._base.header, self._table)
+
     def request(self, now: float, round_trips: RoundTrips) -> FetchRows:
         if self.due == -inf:
             self._first_asked_at = now

@@ -1,7 +1,7 @@
 """Finds a ledger's tasks by what a client knows of them: a barcode, and perhaps an attempt."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from typing import NamedTuple
 
 from skerry.ledger.tombstones import PAGE_PREFIX, Located, Tombstones
@@ -81,6 +81,12 @@ class TaskIndex:
         pruned = self.tombstones.find(barcode, attempt)
         is_newer = pruned and (task is None or pruned.tombstone.attempt > self._uses[barcode][-1].attempt)
         return pruned if is_newer else task
+
+    def are_pruned(self, barcode: str, attempts: range, but: Set[int]) -> bool:
+        """Whether each of those attempts has a tombstone, and no row."""
+        uses = self._uses.get(barcode, [])
+        within = uses[bisect_left(uses, (attempts.start,)) : bisect_left(uses, (attempts.stop,))]
+        return all(use.attempt in but for use in within) and self.tombstones.has_all(barcode, attempts, but)
 
     def newest_attempt(self, barcode: str) -> int:
         """0 if the barcode has neither a row nor a tombstone."""

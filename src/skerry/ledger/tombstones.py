@@ -5,16 +5,17 @@ appended to pages (see `page_row`), which are replicated like any other row. The
 oldest is overwritten once the others hold `TOMBSTONES_KEPT`. Only the ledger's sequencer writes them.
 
 A station holds about six ledgers. A dictionary of all their tombstones would take far more memory than the
-pages do, so a lookup scans an array of the digests' first four bytes instead.
+pages do, so a lookup scans an array of the digests instead.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from hashlib import blake2b
 from math import ceil, inf
 from struct import Struct
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
@@ -32,7 +33,7 @@ _DIGEST_BYTES = 8
 _ENTRY = Struct(f"<{_DIGEST_BYTES}sIH")  # the digest, the attempt above the outcome's kind, and the chute
 _KIND_BITS = 8
 _SCANNED = np.dtype(
-    {"names": ["start", "attempt"], "formats": ["<u4", "<u4"], "offsets": [0, 8], "itemsize": 14}
+    {"names": ["digest", "attempt"], "formats": ["<u8", "<u4"], "offsets": [0, 8], "itemsize": 14}
 )
 _GROWTH = 128 * PER_PAGE
 
@@ -63,7 +64,7 @@ class Tombstones:
     def __init__(self, rows: Iterable[Row] = ()) -> None:
         self._pages: dict[int, bytes] = {}  # by their places in the ring
         # For each place on a page. An empty place has attempt 0.
-        self._starts = np.zeros(0, np.uint32)
+        self._digests = np.zeros(0, np.uint64)
         self._attempts = np.zeros(0, np.uint32)
         self._numbers = np.zeros(0, np.uint32)  # for each page
         for row in rows:
@@ -86,12 +87,12 @@ class Tombstones:
         self.remove(key)
         place = _place_of(key)
         first, entries = place * PER_PAGE, np.frombuffer(contents, _SCANNED, offset=_HEAD.size)
-        if (short := first + PER_PAGE - len(self._starts)) > 0:
-            self._starts = np.pad(self._starts, (0, short + _GROWTH * bool(place)))
-            self._attempts = np.pad(self._attempts, (0, len(self._starts) - len(self._attempts)))
-            self._numbers = np.pad(self._numbers, (0, len(self._starts) // PER_PAGE - len(self._numbers)))
+        if (short := first + PER_PAGE - len(self._digests)) > 0:
+            self._digests = np.pad(self._digests, (0, short + _GROWTH * bool(place)))
+            self._attempts = np.pad(self._attempts, (0, len(self._digests) - len(self._attempts)))
+            self._numbers = np.pad(self._numbers, (0, len(self._digests) // PER_PAGE - len(self._numbers)))
         self._pages[place], self._numbers[place] = contents, _HEAD.unpack_from(contents)[0]
-        self._starts[first : first + len(entries)] = entries["start"]
+        self._digests[first : first + len(entries)] = entries["digest"]
         self._attempts[first : first + len(entries)] = entries["attempt"] >> _KIND_BITS
 
     def remove(self, key: str) -> None:
@@ -100,19 +101,17 @@ class Tombstones:
 
     def find(self, barcode: str, attempt: int = NEWEST) -> Located | None:
         """Of two for one attempt the later counts, as when a late receipt has corrected the outcome."""
-        if not self._pages:
+        if not self._pages or not len(slots := self._slots_of(barcode)):
             return None
-        digest = _digest(barcode)
-        slots = np.flatnonzero(self._starts == int.from_bytes(digest[:4], "little"))
-        while len(slots):
-            attempts = self._attempts[slots]
-            if not (wanted := attempt or int(attempts.max())):
-                break
-            latest_first = sorted(map(int, slots[attempts == wanted]), key=self._age)
-            if found := next(self._read(latest_first, barcode, digest), None):
-                return found
-            slots = slots[:0] if attempt else slots[attempts != wanted]  # another digest begins alike
-        return None
+        attempts = self._attempts[slots]
+        wanted = slots[attempts == (attempt or attempts.max())].tolist()
+        return self._read(min(wanted, key=self._age), barcode) if wanted else None
+
+    def has_all(self, barcode: str, attempts: range, but: Iterable[int]) -> bool:
+        """Whether each of those attempts has a tombstone. It takes one scan, however many they are."""
+        held = np.append(self._attempts[self._slots_of(barcode)], np.fromiter(but, np.uint32))
+        held = held[(attempts.start <= held) & (held < attempts.stop)] - attempts.start
+        return len(held) >= len(attempts) and np.count_nonzero(np.bincount(held)) == len(attempts)
 
     def appended(self, tombstones: Iterable[Tombstone], wall: float) -> dict[str, bytes]:
         """The pages that have to be written to add these, by their keys."""
@@ -142,13 +141,15 @@ class Tombstones:
     def _age(self, slot: int) -> tuple[int, int]:
         return -int(self._numbers[slot // PER_PAGE]), -slot
 
-    def _read(self, slots: Iterable[int], barcode: str, digest: bytes) -> Iterator[Located]:
-        for slot in slots:
-            place, offset = slot // PER_PAGE, _HEAD.size + slot % PER_PAGE * _ENTRY.size
-            held, packed, eject = _ENTRY.unpack_from(self._pages[place], offset)
-            if held == digest:
-                attempt, kind = divmod(packed, 1 << _KIND_BITS)
-                yield Located(Tombstone(barcode, attempt, OutcomeKind(kind), eject), f"{PAGE_PREFIX}{place}")
+    def _slots_of(self, barcode: str) -> NDArray[np.intp]:
+        slots = np.flatnonzero(self._digests == np.uint64(int.from_bytes(_digest(barcode), "little")))
+        return slots[self._attempts[slots] > 0]
+
+    def _read(self, slot: int, barcode: str) -> Located:
+        place, offset = slot // PER_PAGE, _HEAD.size + slot % PER_PAGE * _ENTRY.size
+        _, packed, eject = _ENTRY.unpack_from(self._pages[place], offset)
+        attempt, kind = divmod(packed, 1 << _KIND_BITS)
+        return Located(Tombstone(barcode, attempt, OutcomeKind(kind), eject), f"{PAGE_PREFIX}{place}")
 
 
 def _ring_size() -> int:

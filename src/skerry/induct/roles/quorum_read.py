@@ -131,14 +131,8 @@ class ReadEvidence:
         """Each attempt that belongs in its list of earlier ones is there, or is known to be pruned."""
         assert self._about is not None
         listed = {status.task_request.attempt for status in answer.earlier}
-        unlisted = (
-            one
-            for one in range(min(listed) if len(listed) == EARLIER_MAX else 1, highest + 1)
-            if one not in listed
-        )
-        return all(
-            isinstance(self._ledger.index.look_up(self._about.barcode, one), Located) for one in unlisted
-        )
+        belonging = range(min(listed) if len(listed) == EARLIER_MAX else 1, highest + 1)
+        return not belonging or self._ledger.index.are_pruned(self._about.barcode, belonging, but=listed)
 
     def _is_final(self, status: TaskStatus) -> bool:
         return self._ledger.committed[status.task].end.kind > OutcomeKind.UNCONFIRMED
