@@ -6,6 +6,7 @@ import pytest
 
 from skerry.floors.floor import map_text, parse_floor
 from skerry.transfer.hardware import Lift
+from tests.known_issues import expect, known_issue
 from tests.vehicles import habits
 from tests.vehicles import test_doors_and_stops as doors
 from tests.vehicles import test_gaps_and_dates as gaps
@@ -14,7 +15,7 @@ from tests.vehicles.habits import having
 from tests.vehicles.piloted import with_pilots
 from tests.vehicles.rigs import Wired
 from tests.vehicles.test_stale_loads import IsSlowToMissItsLoad
-from tests.vehicles.virtual_agv import Agv
+from tests.vehicles.virtual_agv import Agv, place_of
 
 
 @pytest.fixture(autouse=True)
@@ -64,6 +65,15 @@ def test_a_vehicle_opens_a_door_on_its_way_out_of_a_closed_track():
     free.flat[(places.imag == 0) & (places.real > 0.5) & (places.real < 7.5)] = False
     wired.pilot.on_plan(floor.with_free(free))
     assert wired.run(None, 100, lambda _: abs(wired.agv.at - 8) < 0.05) and wired.agv.openings
+
+
+@known_issue(4070, "a vehicle is told to turn round on a straight edge that forbids rotation")
+def test_a_vehicle_that_faces_away_on_an_edge_that_forbids_rotation_turns_only_on_a_node():
+    wired = Wired(having(habits.WaitsAtDoors), doors.corridor(), at=3 + 0j)
+    assert wired.reach(wired.floor.inducts[0], within_s=90)
+    nodes = [node for order in wired.agv.orders for node in order["nodes"]]
+    turns_at = {place_of(node) for node in nodes if "theta" in node["nodePosition"]}
+    expect(not any(0.1 < at.real < 5.9 for at in turns_at), turns_at)
 
 
 def test_a_ride_in_an_elevator_is_not_cancelled():
