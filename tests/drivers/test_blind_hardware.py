@@ -15,7 +15,6 @@ from skerry.model.equipment import Equipment
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.bare_stand import BareStand
-from skerry.runtime.drivers.threaded import ThreadedHardware
 from tests.drivers.test_sensors import SensingSite, Sensors
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
@@ -91,8 +90,7 @@ class BlindSite(SensingSite):
         if station != HOME and not (station == EJECT and self.has_counter):
             return BareStand()
         driver = self.belt(self, station) if station == HOME else Chute(self)
-        self.threads[station] = ThreadedHardware(driver, "belt", clock=lambda: self.now)
-        return self.threads[station]
+        return self.thread_for(station, driver)
 
 
 @pytest.mark.parametrize("robots", [1, 2])

@@ -49,7 +49,16 @@ class SensingSite(Site):
         self.take_turns()
 
     def stand(self, station):
-        self.threads[station] = ThreadedHardware(Sensors(self, station), "belt", clock=lambda: self.now)
+        return self.thread_for(station, Sensors(self, station))
+
+    def thread_for(self, station, driver):
+        def wake():
+            if self.running(station):
+                self.call(station, lambda node, now: station in self.inducts and node.on_belt(None, now))
+
+        self.threads[station] = ThreadedHardware(
+            driver, "belt", lambda: self.at(self.now, wake), lambda: self.now
+        )
         return self.threads[station]
 
     def take_turns(self):

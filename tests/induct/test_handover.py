@@ -71,12 +71,15 @@ def test_a_lone_robot_that_has_vanished_does_not_make_the_parcel_churn() -> None
     assert (site.auctioneers[HOME].offers, site.outcome("p")) == (["p", "p"], "waiting")
 
 
-def test_a_blocked_dock_is_used_the_moment_it_is_clear() -> None:
+@pytest.mark.parametrize(("driver_tells", "within_s"), [(True, 0.011), (False, 0.25)])
+def test_a_blocked_dock_is_used_the_moment_it_is_clear(driver_tells: bool, within_s: float) -> None:
     site = FakeSite(robots=5)
     clear_at = site.hardware[HOME].busy_until = site.now + 10
+    if driver_tells:
+        site.at(clear_at, lambda: site.call(HOME, lambda node, now: node.on_belt(None, now)))
     site.submit("p")
     site.run(11)
-    assert starts(site) == pytest.approx([clear_at], abs=0.011)
+    assert starts(site) == pytest.approx([clear_at], abs=within_s)
     assert len(site.auctioneers[HOME].offers) < 20
 
 

@@ -231,10 +231,20 @@ def test_a_robot_that_is_drained_while_it_is_asked_to_confirm_is_not_loaded(monk
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(510, "a station waits 2 s for each round trip, since a hold and a ticket last only 3 s")
-def test_even_if_its_round_trip_takes_over_two_seconds(monkeypatch):
+@pytest.mark.parametrize("robots", [1, 3])
+@pytest.mark.parametrize("delay_s", [1.1, 1.25, 1.4])
+def test_even_if_its_round_trip_takes_over_two_seconds(monkeypatch, delay_s, robots):
+    """Bug 510."""
+    site = Site(monkeypatch, robots=robots)
+    site.dock_delay_s = delay_s
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+@known_issue(510, "a hold and a ticket last only 3 s, on which the safety of a withdrawal rests")
+def test_even_if_its_round_trip_takes_over_three_seconds(monkeypatch):
     site = Site(monkeypatch, robots=1)
-    site.dock_delay_s = 1.1
+    site.dock_delay_s = 1.6
     site.submit("P")
     expect(site.follow("P", for_s=60) == ["delivered"], "the parcel was never loaded")
 

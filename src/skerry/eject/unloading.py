@@ -20,14 +20,7 @@ from skerry.ledger.placement import EVERYWHERE
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.permits import UnloadPermits
-from skerry.model.ports import (
-    LIFT_PATIENCE_S,
-    TRANSFER_POLL_S,
-    Chute,
-    Label,
-    NodeContext,
-    Transfer,
-)
+from skerry.model.ports import LIFT_PATIENCE_S, Chute, Label, NodeContext, Transfer, next_poll_s
 from skerry.net import dock as said
 from skerry.net.dock import PRESENT_S
 from skerry.net.wire import messages as wired
@@ -37,7 +30,6 @@ _DOUBTS_MAX = 256
 _RECALLS_KEPT = 16
 _ASK_AHEAD_S = 0.05  # the unload permit is here when the dock comes free
 _TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
-_CHUTE_RETRY_S = 0.02
 _SHUT_S = 1.0  # a permit is kept no longer at a gate that is not clear, since a crash would leave it in doubt
 _SHUT_RETRY_S = 5.0  # the ledger may have another chute for the parcel by then
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
@@ -107,7 +99,7 @@ class Unloading:
     def on_arrived(self, robot: NodeId, arrived: said.Arrived, now: float) -> None:
         if self._closed_at < inf:
             return
-        if visit := self._arrived(robot, arrived.label, arrived.token, now):
+        if visit := self._arrived(robot, arrived.label, arrived.token, now, arrived.visit):
             if arrived.visit == visit.number:
                 visit.echoed = True
                 self._condition.faults.on_answered(now)
@@ -159,7 +151,7 @@ class Unloading:
         waiting |= {(robot, visit.label) for robot, visit in lapsed if visit.counts_as_waiting(now)}
         return waiting
 
-    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> Visit | None:
+    def _arrived(self, robot: NodeId, label: Label, token: str, now: float, echo: int = 0) -> Visit | None:
         if label in self.doubts:
             return None
         if self._receipts[label].void:
@@ -173,7 +165,13 @@ class Unloading:
             self._turn_away(robot, label, "drops_failed", now)
         elif not self._receipts[label].is_taken_for(robot):
             visit = self.visits.get(robot)
-            if visit and visit.label == label and now < visit.heard_at + PRESENT_S:
+            silent_s = self._silence_s(robot, label, echo, now)
+            # A robot that has been silent for long, and echoes nothing, may have restarted.
+            if (
+                visit
+                and visit.label == label
+                and now < (visit.lapses_at if echo else visit.heard_at + PRESENT_S)
+            ):
                 visit.heard_at = now
             else:
                 self.end_visit(robot, now)
@@ -182,9 +180,18 @@ class Unloading:
                 visit = Visit(label, token, self.requests, now, self._condition.is_blocked)
                 if len(self.visits) < _QUEUE_MAX:
                     self.visits[robot] = visit
+            late_s = max(self._chute.lateness_s(), 2 * (silent_s - said.REPEAT_S))
+            visit.present_s = min(max(visit.present_s, said.REPEAT_S + late_s), LATELY_S)
             self._dock.send(robot, said.Wait(label.task, visit.number, visit.withdrawn))
             return visit
         return None
+
+    def _silence_s(self, robot: NodeId, label: Label, echo: int, now: float) -> float:
+        """For how long a robot that has merely been late had not spoken. The next silence may be as long."""
+        last = self.visits.get(robot) or self._lapsed.get(robot)
+        if last is None or (last.label, last.number) != (label, echo) or now >= last.heard_at + LATELY_S:
+            return 0.0
+        return now - last.heard_at
 
     def _keep_waiting(self, robot: NodeId, label: Label, now: float) -> None:
         """Unanswered, a carrier whose unloading is in doubt would use the reject lane before its time."""
@@ -194,7 +201,7 @@ class Unloading:
 
     def _serve(self, now: float) -> float:
         """Gives robots their turns in order. It asks for a permit late, so that few go unused."""
-        for robot in [robot for robot, visit in self.visits.items() if now >= visit.heard_at + PRESENT_S]:
+        for robot in [robot for robot, visit in self.visits.items() if now >= visit.lapses_at]:
             self._lapse(robot, now)
         if not self.visits:
             return inf
@@ -205,7 +212,7 @@ class Unloading:
             return min(self._ask_the_way(robot, visit, now) for robot, visit in list(self.visits.items()))
         if now < self._free_at - _ASK_AHEAD_S:
             return self._free_at - _ASK_AHEAD_S
-        wake = min(visit.heard_at for visit in self.visits.values()) + PRESENT_S
+        wake = min(visit.lapses_at for visit in self.visits.values())
         for robot, visit in list(self.visits.items()):
             if not visit.echoed:  # its messages may have lain in a buffer since before it died
                 continue
@@ -213,7 +220,7 @@ class Unloading:
                 continue
             visit.turn_at = min(visit.turn_at, now)
             if now < visit.rests_until and not self._chute.is_clear():
-                wake = min(wake, now + _CHUTE_RETRY_S)
+                wake = min(wake, now + next_poll_s(now - visit.turn_at))
             elif not visit.permitted:
                 wake = min(wake, self._ask(robot, visit, now))
             elif now < self._free_at:
@@ -221,10 +228,16 @@ class Unloading:
             elif self._take(robot, visit.label, now):
                 return self._free_at - _ASK_AHEAD_S
             else:
-                wake = min(wake, now + _CHUTE_RETRY_S)
+                wake = min(wake, self._takes_again_at(robot, visit, now))
             if now < visit.turn_at + _TURN_S:
                 return min(wake, visit.turn_at + _TURN_S)
         return wake
+
+    def _takes_again_at(self, robot: NodeId, visit: Visit, now: float) -> float:
+        began_at = max(visit.turn_at, self._free_at)
+        if (due := self._chute.asks_again_at(robot)) <= now:
+            due = now + next_poll_s(now - began_at)
+        return min(due, began_at + _SHUT_S) if now < began_at + _SHUT_S else due
 
     def _waits_for_the_sensor(self, visit: Visit) -> bool:
         """Nothing else can show its delivery. It asks for no permit meanwhile."""
@@ -246,7 +259,7 @@ class Unloading:
 
     def _ask_the_way(self, robot: NodeId, visit: Visit, now: float) -> float:
         if not visit.echoed:
-            return visit.heard_at + PRESENT_S
+            return visit.lapses_at
         visit.asked_at = min(visit.asked_at, now)
         if now >= visit.asked_at + _DIRECTIONS_S:
             self._send_on(robot, said.Directions(visit.label.task, self._context.me, by_ledger=False), now)
@@ -351,8 +364,7 @@ class Unloading:
             if result is not Transfer.MOVED:
                 if doubt.may_be_tried(now):
                     self._berth_queue.heard(now)
-                gap_s = TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S
-                wake = min(wake, max(now + gap_s, self._chute.quiet_until()))
+                wake = min(wake, self._asks_again_at(label, doubt, now))
                 continue
             del self.doubts[label]
             self._condition.faults.on_dropped()
@@ -362,6 +374,12 @@ class Unloading:
             )
             self._dock.send(doubt.robot, said.ReceiptStored(label.task))
         return wake
+
+    def _asks_again_at(self, label: Label, doubt: _Doubt, now: float) -> float:
+        if now >= doubt.usual_until:
+            return now + LAST_RETRY_S
+        due = self._chute.quiet_until(label.task)
+        return due if due > now else now + next_poll_s(now - doubt.usual_until + LATELY_S)
 
     def _call_off(self, label: Label, now: float, *, is_denied: bool) -> None:
         """Its permit is free again, so the carrier can be sent on when it next speaks."""

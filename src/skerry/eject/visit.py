@@ -9,6 +9,7 @@ from skerry.model.ports import (
     Label,
 )
 from skerry.net.backoff import Backoff
+from skerry.net.dock import PRESENT_S
 
 _FIRST_RETRY_S = 0.1
 LAST_RETRY_S = 1.0
@@ -25,6 +26,7 @@ class Visit:
     is_blocked: bool  # the chute is, so the request asks only where to send the robot
     avoid: tuple[NodeId, ...] = ()  # chutes that the robot has found silent
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
+    present_s: float = PRESENT_S  # it ends once its robot has been silent for so long
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
     asked_at: float = inf  # when the request was first sent
@@ -40,6 +42,10 @@ class Visit:
     battery_low: bool = False
     may_charge: bool = False  # before it comes back, or goes on to another chute
     away_s: float = 0.0  # the robot counts as waiting for so long after it has left
+
+    @property
+    def lapses_at(self) -> float:
+        return self.heard_at + self.present_s
 
     def counts_as_waiting(self, now: float) -> bool:
         return now < self.heard_at + self.away_s + LATELY_S

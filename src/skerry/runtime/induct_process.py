@@ -17,7 +17,7 @@ from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_TOKEN, CLIENT_VOUC
 from skerry.runtime.api.operations_metrics import COUNT_EVERY_S
 from skerry.runtime.assembly import Assembly
 from skerry.runtime.async_station import AsyncStation
-from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
+from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
 from skerry.runtime.server_thread import Incarnation, ServerThread
 from skerry.runtime.wire_routes import shares_the_wire
@@ -80,6 +80,7 @@ class InductProcess:
         wire: LinkDriver,
         plan_confirmed: bool = False,
         wire_host: str | None = None,
+        belt_news: Inbox[bytes] | None = None,
     ) -> NoReturn:
         """`plan_confirmed` is for a restart within the process. `wire_host` is the address of `wire`, unless
         that is emulated."""
@@ -99,7 +100,10 @@ class InductProcess:
             station.requests.denials.client_name = CLIENT_TOKEN.get
             if plan_confirmed:
                 station.plan_confirmation.confirm()
-            backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
+            feeds = [Feed(dock, station.on_dock), Feed(wire, station.on_wire)]
+            if belt_news:
+                feeds.append(Feed(belt_news, station.on_belt))
+            backend.runner.start(station, radio, feeds)
             backend.runner.every(PROBE_S, disk.probe)
             backend.runner.every(COUNT_EVERY_S, self.app.state.operations_metrics.count_outcomes)
             await warm_up(self.app)

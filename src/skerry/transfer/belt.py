@@ -163,6 +163,7 @@ class InterlockedBelt:
         task, order = question.task, self._end.orders.get(question.task)
         is_ordered = self._gone.get(task) == robot and not (order and order.is_withdrawn)
         if is_ordered and order:
+            order.end_rest(self._end.now)
             order.stirred_at = self._end.now
             if order.has_a_load:  # with a new nonce, no late `Begun` says that again
                 order.has_a_load, order.go = False, replace(order.go, nonce=self._end.nonce())
@@ -381,6 +382,12 @@ class InterlockedBelt:
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._end.awaits_answer(robot)
 
+    def asks_again_at(self, robot: NodeId) -> float:
+        return self._end.asks_again_at(robot)
+
+    def lateness_s(self) -> float:
+        return self._end.lateness_s
+
     def sight(self, task: str) -> Sight:
         sight = self._end.sight(task)
         self._note_sight(task, was_blind=sight is Sight.BLIND)
@@ -506,8 +513,8 @@ class InterlockedBelt:
     def fault(self) -> str:
         return self._end.fault()
 
-    def quiet_until(self) -> float:
-        return self._end.quiet_until()
+    def quiet_until(self, task: str) -> float:
+        return self._end.quiet_until(task)
 
     def result(self, task: str) -> Transfer:
         order = self._end.orders.get(task)

@@ -146,6 +146,12 @@ class InterlockedChute:
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._is_opening_for(robot) or self._end.awaits_answer(robot)
 
+    def asks_again_at(self, robot: NodeId) -> float:
+        return self._end.asks_again_at(robot)
+
+    def lateness_s(self) -> float:
+        return self._end.lateness_s
+
     def ask_afresh(self, robot: NodeId) -> None:
         if self._opening and self._is_opening_for(robot):
             self._opening = self._opening._replace(held=None)
@@ -170,8 +176,8 @@ class InterlockedChute:
                 return f"{why}: start that robot, or remove it from the plan"
         return ""
 
-    def quiet_until(self) -> float:
-        return self._end.quiet_until()
+    def quiet_until(self, task: str) -> float:
+        return self._end.quiet_until(task)
 
     def result(self, task: str) -> Transfer:
         result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)

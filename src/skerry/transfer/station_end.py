@@ -2,7 +2,11 @@
 
 Nothing here waits. A call sends whichever signal is due and says what is known so far, `on_signal` notes
 each answer, and the station then calls again. So a signal that could bind a vehicle is sent only while the
-station still wants it.
+station still wants it. Between answers it sleeps until `asks_again_at` or `quiet_until`.
+
+A vehicle tells of the end of its lift by itself. So while a lift goes well, the order *rests*: nothing is
+sent until the lift is overdue, or the sensor shows a passing or falls silent. The vehicle counts as having
+said `Begun` throughout, since only a silence that followed a question may be held against it.
 
 Sensors have the last word on whether a lift may begin, and on what came of it (`verdict.py`).
 """
@@ -14,10 +18,10 @@ from msgspec.structs import replace
 
 from skerry.model.evidence import ParcelEvidence
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
+from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer, next_poll_s
 from skerry.model.real_hardware import Real
 from skerry.transfer.dock_delays import DockDelays
-from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
+from skerry.transfer.hardware import SLIDE_S, STALE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
     HOLD_S,
@@ -39,10 +43,10 @@ from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState,
 from skerry.transfer.verdict import Reading, Verdict, Word, judge, sight_of
 from skerry.transfer.withdrawal import QUIET_S
 
-_ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
-_REPEAT_S = 0.025
-_REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
-_AFTER_REFUSAL_S = 0.05
+_REMIND_S = 0.25  # a vehicle that is late with its lift, or is silent, may long stay so
+_ENDED_WITHIN_S = 0.1  # of the end of a lift, if the vehicle is prompt
+_END_A_REST = (Sight.PASSED, Sight.UNREAD)
+_WAIT_FOR_A_SENSOR = (OrderState.CONFIRMED, OrderState.MOVED)
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
 _ENDS_WITHIN_S = 5.0  # beyond a lift, for a robot to learn that its parcel has gone
 _START_S = 8.0  # by then a loading that has been agreed has usually started, or has been called off
@@ -51,8 +55,11 @@ _START_S = 8.0  # by then a loading that has been agreed has usually started, or
 @dataclass(slots=True)
 class _Asking:
     ask: Ask
+    since: float  # when this vehicle was first asked for this transfer
+    sent_at: float  # the first copy of `ask`
     expires_at: float
     awaited_until: float
+    fresh_until: float  # a later `Held` may be of a hold that is over
     state: AskState = AskState.ASKED
     due: float = -inf
     ticket: bytes = b""  # one that has yet to be shown
@@ -65,6 +72,8 @@ class _Order:
     go: Go
     state: OrderState = OrderState.HELD
     due: float = -inf
+    asked_at: float = inf  # the first signal that has had no answer
+    rests_until: float = -inf
     urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
     expected_until: float = -inf  # it has lately said that it will come
     lifted_by: float = inf  # a lift that goes well is over by then
@@ -104,6 +113,10 @@ class _Order:
     def is_under_way(self, now: float) -> bool:
         return self.state in (OrderState.ORDERED, OrderState.LIFTING) and now < self.lifted_by + SLIDE_S
 
+    def end_rest(self, now: float) -> None:
+        if now < self.rests_until:
+            self.rests_until = self.due = self.said_begun_at = self.stirred_at = now
+
     def note(self, event: Event) -> None:
         self.state = ORDER_TRANSITIONS[self.state].get(event, self.state)
 
@@ -134,26 +147,53 @@ class StationEnd:
         if len(self._busy_until) >= berths or robot not in self._context.robots:
             return None
         asking = self._asking.get(robot)
-        is_repeat = asking is not None and (asking.ask.task, asking.ask.hold) == (task, name)
-        if asking is None or not is_repeat or self.now >= asking.expires_at:
+        if asking and (asking.ask.task, asking.ask.hold) != (task, name):
+            asking = None
+        if asking is None or self.now >= asking.expires_at:
             if not self._gate.is_clear():
                 return None
-            senses = self._profile.has_a_sensor and self._monitor.can_tell()
-            me, real = self._context.me, self._context.hardware.real
-            ask = Ask(self.nonce(), me, robot, task, loading, hold=name, has_a_sensor=senses, real=real)
-            if self._is_witness and not loading and self._context.plan_port.protocol_level >= 2:
-                ask = replace(ask, can_refute=True)
-            awaited_until = -inf if is_repeat else self.now + ANSWER_S
-            asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
-            self._delays.on_asked(ask.nonce, self.now)
+            asking = self._asking[robot] = self._ask_anew(task, robot, name, asking)
         if asking.state is AskState.HELD:
             del self._asking[robot]
             is_stopping = self._defer_stop(_START_S + self._watch_s if self._is_witness else HOLD_S)
             return None if is_stopping else asking.held
-        if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
-            self.send(replace(asking.ask, ticket=asking.ticket), robot)
-            asking.ticket, asking.due = b"", self.now + _REPEAT_S
+        if asking.ticket and asking.state is not AskState.REFUSED:
+            self._show_the_ticket(asking)
+        if asking.state is not AskState.REFUSED and self.now >= asking.due:
+            self.send(asking.ask, robot)
+            asking.due = self.now + self._delays.repeat_s(self.now - asking.since)
         return None
+
+    def _ask_anew(self, task: str, robot: NodeId, name: bytes, expired: _Asking | None) -> _Asking:
+        now, context, delays, loading = self.now, self._context, self._delays, bool(name)
+        senses, real = self._profile.has_a_sensor and self._monitor.can_tell(), context.hardware.real
+        ask = Ask(self.nonce(), context.me, robot, task, loading, hold=name, has_a_sensor=senses, real=real)
+        if self._is_witness and not loading and context.plan_port.protocol_level >= 2:
+            ask = replace(ask, can_refute=True)
+        delays.on_asked(ask.nonce, now)
+        # An `Ask` with no ticket binds nobody, so its answer is welcome for as long as a ticket lasts.
+        asking = _Asking(ask, now, now, now + HOLD_S, now + delays.patience_s, now + delays.fresh_s)
+        if expired:
+            asking.since, asking.awaited_until, asking.ticket = expired.since, -inf, expired.ticket
+        return asking
+
+    def _show_the_ticket(self, asking: _Asking) -> None:
+        """No hold begins sooner than this."""
+        asking.ask, asking.ticket = replace(asking.ask, ticket=asking.ticket), b""
+        asking.sent_at = asking.due = self.now
+        asking.expires_at = asking.fresh_until = self.now + self._delays.fresh_s
+        if self.now < asking.since + 2 * HOLD_S:  # or a vehicle that only gives tickets could stop the dock
+            asking.awaited_until = min(self.now + self._delays.patience_s, asking.expires_at)
+
+    @property
+    def lateness_s(self) -> float:
+        return self._delays.patience_s - ANSWER_S
+
+    def asks_again_at(self, robot: NodeId) -> float:
+        if (asking := self._asking.get(robot)) is None or asking.state is AskState.HELD:
+            return -inf
+        due = inf if asking.state is AskState.REFUSED else asking.due
+        return min(due, asking.expires_at, asking.awaited_until if self.awaits_answer(robot) else inf)
 
     def awaits_answer(self, robot: NodeId) -> bool:
         if (asking := self._asking.get(robot)) is None or asking.state is AskState.REFUSED:
@@ -178,8 +218,13 @@ class StationEnd:
         order = self.orders[task]
         if order.state is OrderState.HELD and self.now >= order.due:
             self.send(Confirm(order.go.nonce, order.go.hold), order.robot)
-            order.due = self.now + _REPEAT_S
+            order.due = self.now + self._repeat_s(order)
         return order.state is OrderState.CONFIRMED and self.sight(task).allows_a_lift
+
+    def _repeat_s(self, order: _Order) -> float:
+        """The wait after a signal that is being sent for this order."""
+        order.asked_at = min(order.asked_at, self.now)
+        return self._delays.repeat_s(self.now - order.asked_at)
 
     def sight(self, task: str) -> Sight:
         order, monitor = self.orders.get(task), self._monitor
@@ -285,6 +330,10 @@ class StationEnd:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
+        if self.now < order.rests_until:
+            if self.sight(task) not in _END_A_REST:
+                return Transfer.IN_DOUBT
+            order.end_rest(self.now)
         if not order.is_loading:
             self._watch_the_drop(task, order)
         result = self._result(task, order)
@@ -328,11 +377,12 @@ class StationEnd:
             Transfer.PUT_OFF if is_expected and not self.sight(task).lacks_the_parcel else Transfer.IN_DOUBT
         )
 
-    def quiet_until(self) -> float:
-        """A lift that has begun needs nothing but its reminders, until it should be over."""
-        if any(order.state is not OrderState.LIFTING for order in self.orders.values()):
+    def quiet_until(self, task: str) -> float:
+        if (order := self.orders.get(task)) is None or order.state in _WAIT_FOR_A_SENSOR:
             return -inf
-        return min((min(order.due, order.lifted_by) for order in self.orders.values()), default=-inf)
+        if self.now < order.rests_until and (age_s := self._monitor.age_s(task)):
+            return min(order.due, self.now + STALE_S - age_s)  # a driver that hangs can't tell of that
+        return order.due
 
     def on_signal(self, robot: NodeId, answer: Signal) -> None:
         self._delays.on_answered(robot, answer.nonce, self.now)
@@ -368,7 +418,7 @@ class StationEnd:
 
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
-        order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
+        order.due = self.now + max(self._repeat_s(order), 0.0 if is_urgent else _REMIND_S)
         task, may_begin = order.go.task, self._may_begin(order)
         order.was_blind |= may_begin and self.last_sights.get(task) is not Sight.WAITING
         is_waiting, is_unread = self.is_seen_waiting(task), self.sight(task) is Sight.UNREAD
@@ -381,24 +431,26 @@ class StationEnd:
         return self.sight(order.go.task).allows_a_lift and not (order.is_withdrawn or is_shut)
 
     def _on_ask_answered(self, asking: _Asking, answer: Signal) -> None:
-        before = asking.state
-        if isinstance(answer, Ticket):
-            event, asking.ticket = Event.TICKET, answer.ticket
-        elif isinstance(answer, Held):
-            event = Event.HELD if answer.hold else Event.REFUSED
-        else:
-            return
-        asking.state = ASK_TRANSITIONS[before].get(event, before)
-        if asking.state is before or self.now >= asking.expires_at:
-            return
-        if isinstance(answer, Ticket):  # no hold begins sooner
-            asking.expires_at = self.now + _ROUND_TRIP_S
-        elif answer.hold:
-            asking.held = answer
-        else:
-            asking.expires_at = self.now + _AFTER_REFUSAL_S
+        before, now = asking.state, self.now
+        if isinstance(answer, Ticket) and ASK_TRANSITIONS[before] and answer.ticket != asking.ask.ticket:
+            asking.state, asking.ticket = ASK_TRANSITIONS[before].get(Event.TICKET, before), answer.ticket
+            if asking.ask.ticket:  # that one had run out; a new nonce shows which of the two gave the hold
+                asking.expires_at = now
+        elif isinstance(answer, Held) and ASK_TRANSITIONS[before]:
+            asking.state = ASK_TRANSITIONS[before][Event.HELD if answer.hold else Event.REFUSED]
+            if asking.ask.ticket:
+                self._delays.on_round_trip(now - asking.sent_at)
+            asking.ticket, asking.held = b"", answer
+            if answer.hold:
+                asking.expires_at = min(asking.expires_at, asking.fresh_until)
+            else:
+                asking.expires_at = now + next_poll_s(now - asking.since)
 
     def _on_order_answered(self, order: _Order, answer: Signal) -> None:
+        asked_at, order.asked_at = min(order.asked_at, self.now), inf
+        if order.state is OrderState.LIFTING and _is_a_plain_begun(answer) and self.now < order.rests_until:
+            return
+        order.end_rest(self.now)
         match answer:
             case Confirmed():
                 order.note(Event.CONFIRMED)
@@ -406,6 +458,7 @@ class StationEnd:
                 order.said_clear_at = min(order.said_clear_at, self.now)
                 order.has_others &= not answer.has_kept_the_others
             case Begun():
+                goes_well = order.state is OrderState.ORDERED and _is_a_plain_begun(answer)
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
@@ -415,6 +468,8 @@ class StationEnd:
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:
                     order.expected_until = self.now + HOLD_S
+                if goes_well:
+                    self._rest(order)
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
@@ -429,9 +484,21 @@ class StationEnd:
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now
                 order.was_missed &= order.state is OrderState.MOVED
+                # A ticket soon runs out, but a vehicle that is coming back gives a new one for each `Go`.
+                if answer.ticket:
+                    order.due = asked_at + (_REMIND_S if order.go.ticket else 0.0)
                 # With a new nonce, a recording of this answer can't displace a later ticket.
                 order.go = replace(order.go, nonce=self.nonce(), ticket=answer.ticket)
                 order.expected_until = self.now + HOLD_S if answer.will_come else -inf
                 order.urgent_until = self.now + HOLD_S if answer.ticket else -inf
                 if answer.ticket and order.calls_back and self._may_begin(order):
                     order.stirred_at = self.now
+
+    def _rest(self, order: _Order) -> None:
+        until = order.lifted_by + _ENDED_WITHIN_S + self._delays.repeat_s(0.0)
+        if until > order.due and not order.was_unread:
+            order.rests_until = order.due = order.said_begun_at = order.stirred_at = until
+
+
+def _is_a_plain_begun(answer: Signal) -> bool:
+    return answer == Begun(answer.nonce)

@@ -56,6 +56,7 @@ class Controller:
         simulation.physics.picks.presented[station] = self._presented
         simulation.writer.write(events.Note(station, "controller", {"lag_s": lag_s, "roll_s": self._roll_s}))
         self._head, self._head_at_s = "", -math.inf
+        self._has_rung = False
 
     def restart(self, for_s: float) -> None:
         self._silent_until_s = max(self._silent_until_s, self._simulation.timeline.now + for_s)
@@ -75,7 +76,7 @@ class Controller:
         calls = {name: partial(self._call, getattr(self, name, getattr(hardware, name))) for name in names}
         driver = SimpleNamespace(withdraws=sensors.tracks, **calls)
         noun, timeline = "belt" if self._is_belt else "chute", self._simulation.timeline
-        self._thread = _Thread(driver, noun, clock=timeline.clock)
+        self._thread = _Thread(driver, noun, self._ring, timeline.clock)
         self._thread.hardware = hardware
         timeline.after(1, partial(self._take_a_turn, self._thread))
         return self._thread
@@ -107,11 +108,17 @@ class Controller:
         self._presented |= self._to_present
         return method(*arguments)
 
+    def _ring(self) -> None:
+        self._has_rung = True
+
     def _take_a_turn(self, thread: ThreadedHardware) -> None:
         host, timeline = self._simulation.hosts[self._station], self._simulation.timeline
 
-        def take(*_: object) -> None:
+        def take(node: Any, now: float) -> None:
+            self._has_rung = False
             self._rests_until_s = timeline.now + thread.take_a_turn() - TRANSFER_POLL_S / 2
+            if self._has_rung and self._is_belt:
+                node.on_belt(None, now)
 
         if thread is self._thread and host.node:
             has_work = timeline.now >= self._rests_until_s or not thread.is_clear()

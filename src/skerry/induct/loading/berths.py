@@ -2,7 +2,8 @@
 
 An *award* pairs a parcel on offer with one of them. It lasts until the belt accepts the order to load.
 A belt that refuses doesn't say whether it is the robot that is gone or the dock that is blocked. So every
-robot gets a brief try, and once all have failed, one at a time gets a long one.
+robot gets a brief try, and once all have failed, one at a time gets a long one. No try ends while the belt
+still counts on the vehicle's answer, however late that is.
 
 A robot that goes on speaking while it is refused is there, so the dock is blocked. It then keeps its award
 for longer still: each new award is news that a large floor takes two seconds to agree on.
@@ -14,7 +15,7 @@ from math import inf
 from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import NodeContext
+from skerry.model.ports import Belt, NodeContext
 from skerry.net.dock import PRESENT_S, Ready
 
 _TRY_BRIEFLY_S = 0.05  # while another robot is waiting
@@ -44,8 +45,9 @@ class Award(NamedTuple):
 
 
 class Berths:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, belt: Belt) -> None:
         self._context = context
+        self._belt = belt
         self._free_at = [-inf] * context.equipment.berths  # the soonest first
         self._silent_at: dict[NodeId, float] = {}  # robots that have failed to confirm, since one last did
         self.robots: dict[NodeId, Waiter] = {}  # the one that has waited longest comes first
@@ -75,8 +77,13 @@ class Berths:
         self.robots.pop(robot, None)
 
     def forget_absent(self, now: float) -> None:
-        for robot in [robot for robot, waiter in self.robots.items() if now > waiter.heard_at + PRESENT_S]:
+        for robot in [robot for robot in self.robots if not self._is_present(robot, now)]:
             del self.robots[robot]
+
+    def _is_present(self, robot: NodeId, now: float) -> bool:
+        """A robot that is late with its answers is as late with its `Ready`."""
+        silent_s = now - self.robots[robot].heard_at - PRESENT_S
+        return silent_s <= 0 or silent_s <= self._belt.lateness_s() or self._belt.awaits_answer(robot)
 
     def on_silent(self, robot: NodeId, now: float) -> None:
         """It has not confirmed a loading. It gives way to others, or it would get every award."""
@@ -104,10 +111,12 @@ class Berths:
     def is_still_tried(self, award: Award, now: float, is_of_use: Callable[[NodeId], bool]) -> bool:
         if (waiter := self.robots.get(award.robot)) is None:
             return False
+        if self._belt.awaits_answer(award.robot):
+            return True
         others = (robot for robot in self.robots if robot not in (award.robot, *self._silent_at))
         untried = any(self.robots[other].is_untried and is_of_use(other) for other in others)
         in_time = now < award.at + (_TRY_BRIEFLY_S if untried else _TRY_LONG_S)
-        if not waiter.is_untried and now < min(award.at + _TRY_BLOCKED_S, waiter.heard_at + PRESENT_S):
+        if not waiter.is_untried and now < award.at + _TRY_BLOCKED_S and self._is_present(award.robot, now):
             in_time |= not untried or waiter.heard_at > award.at
         return in_time
 

@@ -34,14 +34,13 @@ from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import LIFT_MS_MAX, UNWATCHED_LIFT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
-from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext, Sight
+from skerry.model.ports import FAULT_CHARS, Belt, Label, NodeContext, Sight, next_poll_s
 from skerry.model.requests import BERTHS_BLOCKED
 from skerry.model.shell_commands import with_command
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant, Ready
 
-_RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
 _LONG_S = 60.0  # a wait this long for a parcel, or for a vehicle that is to come back, is named as a fault
@@ -83,7 +82,7 @@ class HandoverControl:
         self._wedged, self._wedged_at = "", -inf
         self._refused = NOBODY  # the last robot in a berth, if it lacks the reader that the stand needs
         self._config = config
-        self._berths = berths = Berths(context)
+        self._berths = berths = Berths(context, belt)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
@@ -285,9 +284,9 @@ class HandoverControl:
         wake = self._head.watch(now, is_awaited=is_awaited, is_stopped=halted or self.hears_of_a_stop)
         wake = min(wake, self._queue.await_first_answers(now, halted=halted))
         wake = wake if self.is_held else min(wake, self._start_loading(now, halted=halted))
-        if self.doubts:
-            return min(wake, max(now + TRANSFER_POLL_S, self._belt.quiet_until()))
-        return wake if knows_drains else now + ASK_AGAIN_S
+        if not self._queue.is_undone:
+            wake = min((wake, *(loading.due for loading in self.doubts.values())))
+        return wake if knows_drains else min(wake, now + ASK_AGAIN_S)
 
     def suspend(self, now: float) -> None:
         """Takes the place of `load` while the station is not serving."""
@@ -369,8 +368,7 @@ class HandoverControl:
         return self._order(berths.make_award(*pair, now), now)
 
     def _still_stands(self, award: Award, now: float) -> bool:
-        is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now, partial(self._pairing.may_load, now))
+        is_tried = self._berths.is_still_tried(award, now, partial(self._pairing.may_load, now))
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
         return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 
@@ -388,7 +386,8 @@ class HandoverControl:
         if not self._belt.hand_over(task, robot, row.token(robot), row.loading):
             if not self._belt.awaits_answer(robot):
                 self._recorder.count("belt_refused")
-            return now + _RETRY_S
+            due = self._belt.asks_again_at(robot)
+            return due if due > now else now + next_poll_s(now - award.at)
         self._berths.on_ordered(award, now)
         trip = self._filling.on_ordered(award)
         loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, trip, now)
@@ -396,7 +395,7 @@ class HandoverControl:
         if loading.stage is Stage.BOUND and not self._ledger.peers:
             self._forgotten.add(task)
         self._follow(loading, now)
-        return max(self._berths.next_free_at, now)
+        return inf if self.is_held else max(self._berths.next_free_at, now)
 
     def _follow(self, loading: Loading, now: float, *, halted: bool = False) -> None:
         is_cut_off = not (self.on_the_wire and self._drains.has_caught_up)

@@ -80,10 +80,12 @@ class Loading:
     robot: NodeId
     speed_m_s: float
     stage: Stage
-    asked_at: float
+    asked_at: float  # when the station last followed it
     rank_s: float = inf  # the parcel's, when it was on offer
     trip: int = 0  # for its row
     lifting_at: float = inf  # when its vehicle was told to lift, if this sequencer has told it
+    due: float = -inf  # when the station has to follow it again, unless something happens before
+    polled_since: float = inf  # it waits for something else than a signal
     is_inherited: bool = False  # it began before the station's start
     waited_s: float = 0.0  # for the vehicle's word
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting

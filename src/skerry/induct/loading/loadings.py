@@ -16,16 +16,16 @@ from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, Row
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Belt, Label, NodeContext, Sight, Transfer
+from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext, Sight, Transfer, next_poll_s
 
 _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
 _DOUBLINGS_MAX = 6
 _SHOW_S = 4.0  # for the belt, once the carrier is committed
-_CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
+_CONFIRM_S = 1.0  # for a prompt vehicle, after that; twice that after a call-off
 _SENSOR_LAG_S = 10.0
 _MAY_YET_PASS = (Sight.UNREAD, Sight.WAITING, Sight.UNPASSED)
 _NEWS_S = 5.0  # after a cut, for the drains that the station has missed to reach it
-_LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
+_LONGEST_POLL_S = 1.0  # a longer gap was a pause, unless the station meant to sleep for so long
 
 
 class Loadings:
@@ -132,7 +132,19 @@ class Loadings:
 
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
-        gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
+        gap_s = min(now - loading.asked_at, max(loading.due - loading.asked_at, _LONGEST_POLL_S))
+        loading.asked_at = now
+        self._advance(loading, gap_s, now, is_excused=is_excused)
+        if (due := self._belt.quiet_until(loading.task)) > now:
+            loading.polled_since = inf
+        else:
+            loading.polled_since = min(loading.polled_since, now)
+            due = now + next_poll_s(now - loading.polled_since)
+        if loading.stage is Stage.HELD:
+            due = min(due, loading.call_off_at if loading.call_off_at > now else now + TRANSFER_POLL_S)
+        loading.due = due
+
+    def _advance(self, loading: Loading, gap_s: float, now: float, *, is_excused: bool) -> None:
         if (row := self._ledger.rows.get(loading.task)) and row.picked and row.needs_a_sensor:
             loading.unread_s += gap_s
             self.on_change(row)
@@ -253,7 +265,8 @@ class Loadings:
             loading.call_off_at = loading.committed_at + _SHOW_S
             return False
         loading.shown_at = min(loading.shown_at, now)
-        loading.call_off_at = loading.shown_at + _CONFIRM_S * (2 if row.call_offs else 1)
+        confirm_s = _CONFIRM_S * (2 if row.call_offs else 1)
+        loading.call_off_at = loading.shown_at + confirm_s + self._belt.lateness_s()
         if not self._belt.confirm(loading.task):
             self._berths.on_silent(loading.robot, now)
             return False

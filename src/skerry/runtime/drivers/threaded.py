@@ -253,11 +253,13 @@ class ThreadedHardware(Monitor):
             self._carry_out()
             self._read()
         except BaseException as error:  # even a driver's SystemExit would only end this thread
-            if not self._error:
+            if is_news := not self._error:
                 log.warning("driver_failed", extra={"why": f"{self._noun}: {error!r}"})
             with self._lock:
                 self._error = f"fails: {ascii(str(error) or type(error).__name__)[1:-1]}"
                 self._unknown_until = -inf
+            if is_news:
+                self._wake()
             return _IDLE_POLL_S
         if self._error:
             log.info("driver_recovered")
@@ -295,9 +297,10 @@ class ThreadedHardware(Monitor):
                     is_waiting = (is_scanned and has_passed is False) or None  # a scanner may miss a parcel
                 watch.had_passed |= bool(has_passed) and not watch.is_read
                 has_passed = None if watch.had_passed else has_passed
-                is_news |= not watch.is_read or has_passed != watch.has_passed
-                watch.is_waiting = False if watch.had_passed else is_waiting
-                watch.is_read, watch.has_passed = True, has_passed
+                shown = False if watch.had_passed else is_waiting, has_passed
+                is_news |= not watch.is_read or shown != (watch.is_waiting, watch.has_passed)
+                watch.is_waiting, watch.has_passed = shown
+                watch.is_read = True
         if is_news:
             self._wake()
 

@@ -10,14 +10,14 @@ TICK_S = 0.05
 
 
 class Wakeup:
-    """A pipe that is readable on a steady tick, and whenever any thread rings it."""
+    """A pipe that is readable on a steady tick, if it has one, and whenever any thread rings it."""
 
-    def __init__(self, tick_s: float = TICK_S) -> None:
-        self._tick_s = tick_s
+    def __init__(self, tick_s: float | None = TICK_S) -> None:
         self._read_end, self._write_end = os.pipe()
         os.set_blocking(self._read_end, False)
         os.set_blocking(self._write_end, False)
-        threading.Thread(target=self._tick, name="wakeup", daemon=True).start()
+        if tick_s is not None:
+            threading.Thread(target=self._tick, args=(tick_s,), name="wakeup", daemon=True).start()
 
     def fileno(self) -> int:
         return self._read_end
@@ -31,7 +31,7 @@ class Wakeup:
             return (os.read(self._read_end, 65536),)
         return ()
 
-    def _tick(self) -> None:
+    def _tick(self, tick_s: float) -> None:
         while True:
-            time.sleep(self._tick_s)
+            time.sleep(tick_s)
             self.ring()
