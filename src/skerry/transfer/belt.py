@@ -513,6 +513,9 @@ class InterlockedBelt:
     def fault(self) -> str:
         return self._end.fault()
 
+    def lift_goes_well(self, task: str) -> bool:
+        return self._end.rests(task, self.sight)
+
     def quiet_until(self, task: str) -> float:
         return self._end.quiet_until(task)
 

@@ -11,6 +11,7 @@ said `Begun` throughout, since only a silence that followed a question may be he
 Sensors have the last word on whether a lift may begin, and on what came of it (`verdict.py`).
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
@@ -330,16 +331,22 @@ class StationEnd:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
-        if self.now < order.rests_until:
-            if self.sight(task) not in _END_A_REST:
-                return Transfer.IN_DOUBT
-            order.end_rest(self.now)
+        if self.rests(task, self.sight):
+            return Transfer.IN_DOUBT
         if not order.is_loading:
             self._watch_the_drop(task, order)
         result = self._result(task, order)
         if self._context.hardware.real is Real.STATIONS and order.is_loading:
             self._judge_the_stand_in(task, order, result)
         return result
+
+    def rests(self, task: str, look: Callable[[str], Sight]) -> bool:
+        """Whether the order still rests after one look at its sensor."""
+        if (order := self.orders.get(task)) is None or self.now >= order.rests_until:
+            return False
+        if look(task) in _END_A_REST:
+            order.end_rest(self.now)
+        return self.now < order.rests_until
 
     def _judge_the_stand_in(self, task: str, order: _Order, result: Transfer) -> None:
         """A belt loads stand-ins only until its sensor first fails to show a pick of theirs."""

@@ -155,6 +155,10 @@ class Loadings:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
             return
+        if loading.stage is Stage.LIFTING and self._belt.lift_goes_well(loading.task):
+            self._count_doubt(loading, gap_s, is_put_off=is_excused)
+            self._allow_for_a_late_lift(loading, is_seen_waiting=False)
+            return
         result = self._ask_belt(loading) if loading.stage is Stage.LIFTING else Transfer.IN_DOUBT
         loading.is_put_off = result is Transfer.PUT_OFF
         loading.has_failed = result is Transfer.FAILED
@@ -169,16 +173,16 @@ class Loadings:
         else:
             is_unread = loading.stage is Stage.LIFTING and self._belt.sight(loading.task) is Sight.UNREAD
             self._count_doubt(loading, gap_s, is_put_off=is_excused or is_unread or loading.is_put_off)
-            self._allow_for_a_late_lift(loading)
+            self._allow_for_a_late_lift(loading, is_seen_waiting=self._belt.still_has(loading.task))
 
     def _may_withdraw(self, loading: Loading) -> bool:
         ledger, row = self._ledger, self._ledger.rows.get(loading.task)
         is_untouched = row is not None and row.open and not (row.void or row.permits or row.rejected)
         return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
 
-    def _allow_for_a_late_lift(self, loading: Loading) -> None:
+    def _allow_for_a_late_lift(self, loading: Loading, *, is_seen_waiting: bool) -> None:
         """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
-        if self._belt.still_has(loading.task):
+        if is_seen_waiting:
             loading.was_seen_waiting = True
         elif loading.was_seen_waiting and not loading.has_waited_anew:
             loading.waited_s, loading.has_waited_anew = 0.0, True
