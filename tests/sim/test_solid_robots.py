@@ -35,9 +35,10 @@ ROWS = [
 BODY = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n"
 
 
-def history_of(robots, tables, per_hour=120):
+def history_of(robots, tables, per_hour=120, drain_s=200):
     toml = (
-        f"duration_s = 200\ndrain_s = 200\nfleet.robots = {robots}\n{BODY}[[load]]\nper_hour = {per_hour}\n"
+        f"duration_s = 200\ndrain_s = {drain_s}\nfleet.robots = {robots}\n"
+        f"{BODY}[[load]]\nper_hour = {per_hour}\n"
     )
     simulation = Simulation(fleet_setup_of(ROWS, toml + tables), STRATEGY, MemoryWriter)
     simulation.run()
