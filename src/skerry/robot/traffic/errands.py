@@ -11,7 +11,8 @@ _RETRY_S = (5.5, 9.0)
 _AWAITED_RETRY_FACTOR, _MOST_RETRY_FACTOR = 2, 8
 _MOST_RETRY_FACTOR_IN_A_CROWD = 36  # robots that hear no radio can gather at one belt in their hundreds
 _AT_A_BOTTLENECK = 1  # is added to that factor
-_AT_A_CHARGER_S = (6.0, 12.0)
+_AT_A_CHARGER_S, _LONGER_IF_LOW_S = (6.0, 12.0), 25.0
+_MANY_WAYS_OUT = 3
 
 
 class Errand(Manoeuvre):
@@ -33,7 +34,10 @@ class Errand(Manoeuvre):
 
 
 class Charge(Errand):
-    """Onto a charger. It doesn't wait beside a taken one for long, since it may stand in the only way out."""
+    """Onto a charger. It doesn't wait beside a taken one for long, since it may stand in the only way out.
+
+    One that is nearly flat keeps its place if the charger has other ways out, since nobody keeps it a turn.
+    """
 
     _patience_s = 0.0
 
@@ -49,6 +53,10 @@ class Charge(Errand):
         self.is_queueing = driver.blocker == self._goal
         if not self.is_queueing:
             driver.get_round()
-        elif driver.is_past(driver.blocked_at + self._patience_s):
+            return None
+        battery, ways_out = self._context.equipment.battery, driver.road_map.floor.ways_out(self._goal)
+        is_low = battery is not None and driver.state.charge < battery.allowance
+        self.is_settled = is_low and len(ways_out) >= _MANY_WAYS_OUT
+        if driver.is_past(driver.blocked_at + self._patience_s + _LONGER_IF_LOW_S * self.is_settled):
             return self.try_later()
         return None
