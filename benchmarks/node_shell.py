@@ -43,12 +43,13 @@ def poll_without_gap(radio):
 
 
 def async_station(radio):
+    async_station = AsyncStation(time.monotonic)
+
     async def main():
-        async_station = AsyncStation(time.monotonic)
         async_station.start(Idle(), radio, [])
         await async_station.failure
 
-    asyncio.run(main())
+    async_station.run(main())
 
 
 def wake(run, frames_s: int) -> float:

@@ -35,12 +35,13 @@ def on_poll(node, radio, feeds):
 
 
 def on_asyncio(node, radio, feeds):
+    async_station = AsyncStation(time.monotonic)
+
     async def main():
-        async_station = AsyncStation(time.monotonic)
         async_station.start(node, radio, feeds)
         await async_station.failure
 
-    asyncio.run(main())
+    async_station.run(main())
 
 
 both_loops = pytest.mark.parametrize("run", [on_poll, on_asyncio])

@@ -77,7 +77,7 @@ def test_a_request_does_not_wait_for_a_slow_step_at_each_turn_of_the_event_loop(
         while len(steps) < 3:
             await asyncio.sleep(0)
 
-    asyncio.run(asyncio.wait_for(main(), 60))
+    runner.run(asyncio.wait_for(main(), 60))
 
 
 def test_a_slow_commit_is_not_followed_by_a_probe(tmp_path, monkeypatch):

@@ -1,37 +1,52 @@
-"""An induct station's logic on asyncio, in the same thread as the routes of its API.
+"""An induct station's logic in the same thread as the routes of its API, which run on asyncio.
 
-It does for an induct station what `event_loop` does for the other nodes, and it also turns the station's
-callbacks into something that a request can await. All requests of one turn of the event loop are followed by
-one step, so twenty at once can share a write to the disk. A request takes several turns to be accepted, read
-and answered. So after a slow step the server has the loop to itself for that many.
-
-A station whose alarms keep ringing late is short of processor time. Its polls, retries and radio would use
-all that it gets, and every message and request would wait behind them. So it then leaves some *slack*: a gap
-between the steps that only an alarm or a frame causes.
+The logic has a loop of its own (`station_loop`), in which asyncio does its waiting. This module joins the
+two, and turns the station's callbacks into something that a request can await.
 
 If the logic raises, its state can no longer be trusted. This module then ends the process, which the
 protocol survives like any crash, and clients see a lost connection: "unknown, repeat the request".
 """
 
 import asyncio
-import math
-from collections import deque
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from functools import partial
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import closing
+from math import inf
+from selectors import DefaultSelector, SelectorKey
+from typing import Any
 
 from skerry.induct import InductNode
 from skerry.model.requests import AnyAnswer, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.runtime.drivers.interfaces import Clock, RadioInbox
-from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
+from skerry.runtime.event_loop import Feed
+from skerry.runtime.station_loop import FollowUp, StationLoop
+from skerry.runtime.workers import Workers
 
-_SLOW_STEP_S = 0.25
-_SERVER_TURNS = 32
-_LATE_S = 0.004
-_LATE_ALARMS = 3  # in a row
-_SLACK = 4  # times their lateness
-_LONGEST_SLACK_S = 0.25
+
+class _Selector(DefaultSelector):
+    wait: Callable[[float], None] | None = None  # in its place, for at most so long
+
+    def select(self, timeout: float | None = None) -> list[tuple[SelectorKey, int]]:
+        if self.wait is None:
+            return super().select(timeout)
+        self.wait(inf if timeout is None else timeout)
+        return super().select(0)
+
+
+class _EventLoop(asyncio.SelectorEventLoop):
+    """It ends the station's wait when the logic gives it something to do, such as an answer to send."""
+
+    station_loop: StationLoop | None = None
+
+    def call_soon(self, *arguments: Any, **options: Any) -> asyncio.Handle:  # type: ignore[override]
+        if self.station_loop:
+            self.station_loop.server_has_work = True
+        return super().call_soon(*arguments, **options)
+
+    def call_at(self, *arguments: Any, **options: Any) -> asyncio.TimerHandle:  # type: ignore[override]
+        if self.station_loop:
+            self.station_loop.server_has_work = True
+        return super().call_at(*arguments, **options)
 
 
 class AsyncStation:
@@ -41,24 +56,28 @@ class AsyncStation:
 
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
-        self._step_queued = False
-        self._threads = ThreadPoolExecutor(thread_name_prefix="disk")
-        self._server_turns = 0  # still to come before the next step
-        self._alarm: asyncio.TimerHandle | None = None
-        self._alarm_at = self._wake_at = math.inf
-        self._rest: asyncio.TimerHandle | None = None
-        self._late_s = deque([0.0], maxlen=_LATE_ALARMS)
-        self._slack_s = 0.0
 
-    def start(self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
-        self._loop = asyncio.get_running_loop()
+    def run(self, main: Coroutine[Any, Any, None]) -> None:
+        """As `asyncio.run`. All other methods are for calls from within `main`."""
+        self._selector = _Selector()
+        self._loop = _EventLoop(self._selector)
         self.failure: asyncio.Future[None] = self._loop.create_future()
+        with closing(Workers()) as self._workers, asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            try:
+                runner.run(main)
+            finally:
+                self._selector.wait = None
+
+    def start(
+        self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed], follow_up: FollowUp | None = None
+    ) -> None:
         self.station = station
-        self._radio = radio
-        for fd, sharing in by_descriptor(feeds).items():
-            self._loop.add_reader(fd, self._guarded, self._feed, sharing)
-        self._listen()
-        self._step()
+        workers = self._workers.bell, self._workers.take_results
+        self._station_loop = self._loop.station_loop = StationLoop(
+            station, follow_up, radio, feeds, self.clock, self._selector.fileno(), workers
+        )
+        self._selector.wait = lambda at_most_s: self._guarded(self._station_loop.run_for, at_most_s)
+        self._station_loop.step(False, False)
 
     def ask(self, call: Callable[[float, Reply], None]) -> asyncio.Future[TaskResponse]:
         """Makes one of the station's client calls at once, given the time and a reply."""
@@ -77,91 +96,24 @@ class AsyncStation:
             reply(kind(StatusCode.UNAVAILABLE, detail="the station is stopping"))
         else:
             self._guarded(call, self.clock(), self.station.gated(reply))
-            self._queue_step()
+            self._station_loop.needs_step = True
         return answer
 
     def offload(self, wait_s: float, work: Callable[[], str], done: Callable[[str], None]) -> None:
         """An `Offload`, to a thread."""
-        loop = asyncio.get_running_loop()
-
-        def finish(result: Future[str]) -> None:
-            done(result.result())
-
         if wait_s:
-            loop.call_later(wait_s, self._guarded, self.offload, 0.0, work, done)
+            self._loop.call_later(wait_s, self._guarded, self._workers.begin, work, done)
         else:
-            # `run_in_executor` would take one more turn of the event loop to give the result.
-            loop.set_default_executor(self._threads)  # so that the loop's end waits for the work
-            tell = partial(loop.call_soon_threadsafe, self._guarded, finish)
-            self._threads.submit(work).add_done_callback(tell)
+            self._workers.begin(work, done)
 
     def every(self, period_s: float, action: Callable[[], None]) -> None:
-        self._guarded(action)
-        self._loop.call_later(period_s, self.every, period_s, action)
+        self._guarded(self._station_loop.every, period_s, action)
 
     def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
         if self.failure.done():
+            self._selector.wait = None
             return
         try:
             action(*arguments)
         except Exception as error:
             self.failure.set_exception(error)
-
-    def _feed(self, feeds: Sequence[Feed]) -> None:
-        for inbox, take in feeds:
-            for item in inbox.drain():
-                take(item, self.clock())
-        if not self._step_queued:
-            self._step()
-
-    def _listen(self) -> None:
-        self._rest = None
-        self._loop.add_reader(self._radio.fileno(), self._guarded, self._step, True)
-
-    def _queue_step(self) -> None:
-        if not self._step_queued:
-            self._step_queued = True
-            self._loop.call_soon(self._guarded, self._step)
-
-    def _step(self, woken: bool = False) -> None:
-        if self._server_turns:
-            return
-        self._step_queued = False
-        frames = self._radio.drain()
-        now = self.clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
-        wake = self.station.step(now, frames)
-        if self.clock() - now >= _SLOW_STEP_S:
-            self._make_way(_SERVER_TURNS)
-        if rest_s := max(self._radio.rest_s(woken, wake - now), self._slack_s if woken else 0.0):
-            if self._rest:
-                self._rest.cancel()
-            self._loop.remove_reader(self._radio.fileno())
-            self._rest = self._loop.call_later(rest_s, self._listen)
-        # An alarm that rings early is set again, which is cheaper than moving it at every step.
-        self._wake_at = wake
-        if wake < self._alarm_at:
-            self._set_alarm()
-
-    def _set_alarm(self) -> None:
-        if self._alarm:
-            self._alarm.cancel()
-        self._alarm_at = self._wake_at
-        wait_s = max(self._slack_s, min(self._wake_at - self.clock(), LONGEST_WAIT_S))
-        self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
-
-    def _make_way(self, turns: int) -> None:
-        self._server_turns = turns
-        if turns:
-            self._loop.call_soon(self._make_way, turns - 1)
-        else:
-            self._guarded(self._step)
-
-    def _ring(self) -> None:
-        assert self._alarm
-        self._late_s.append(self._loop.time() - self._alarm.when())
-        self._slack_s = min(_SLACK * max(min(self._late_s) - _LATE_S, 0.0), _LONGEST_SLACK_S)
-        self._alarm, self._alarm_at = None, math.inf
-        if self.clock() < self._wake_at:
-            self._set_alarm()
-        else:
-            self._step()

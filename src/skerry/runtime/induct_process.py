@@ -110,5 +110,5 @@ class InductProcess:
                 await asyncio.sleep(_LAST_ANSWERS_S)
                 raise
 
-        asyncio.run(main())
+        backend.runner.run(main())
         raise RunFailed("the station's HTTP server stopped")
