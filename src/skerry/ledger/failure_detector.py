@@ -51,7 +51,8 @@ class FailureDetector:
 
     def on_request(self, station: NodeId, now: float) -> None:
         """A station that can send but not receive goes on asking."""
-        if now < self._owes_since.get(station, inf) + _DEAF_S + 2 * self._wire.round_trips.longest_s:
+        since = self._owes_since.get(station)
+        if since is not None and now < since + _DEAF_S + 2 * self._wire.round_trips.longest_s:
             self._trust(station)
 
     def _trust(self, station: NodeId) -> None:

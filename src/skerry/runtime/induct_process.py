@@ -99,7 +99,8 @@ class InductProcess:
             station.requests.denials.client_name = CLIENT_TOKEN.get
             if plan_confirmed:
                 station.plan_confirmation.confirm()
-            backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
+            feeds = [Feed(dock, station.on_dock), Feed(wire, station.on_wire)]
+            backend.runner.start(station, radio, feeds, station.follow_up)
             backend.runner.every(PROBE_S, disk.probe)
             backend.runner.every(COUNT_EVERY_S, self.app.state.operations_metrics.count_outcomes)
             await warm_up(self.app)

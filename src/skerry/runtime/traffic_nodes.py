@@ -45,7 +45,9 @@ class _StationInTraffic:
 
 
 class InductInTraffic(_StationInTraffic, InductNode):
-    pass
+    def follow_up(self, now: float) -> float:
+        """The messages may have been for traffic, which only a step attends to."""
+        return min(now, super().follow_up(now))
 
 
 class EjectInTraffic(_StationInTraffic, EjectNode):

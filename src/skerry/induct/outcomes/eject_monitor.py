@@ -79,6 +79,10 @@ class EjectMonitor:
     def has_just_fallen_silent(self, eject: NodeId) -> bool:
         return self.silent_s(eject) == _URGENT_S
 
+    def has_missed(self, eject: NodeId) -> bool:
+        """Whether its last question has gone unanswered."""
+        return eject in self._watches and self._watches[eject].missed
+
     def is_silent(self, eject: NodeId) -> bool:
         """With a witness or without."""
         watch = self._watches.get(eject)

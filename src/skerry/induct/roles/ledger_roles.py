@@ -46,7 +46,7 @@ from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import TaskId, barcode_of, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus, TourStop
 from skerry.net.wire.messages import CarrierSeen, Wire
-from skerry.net.wire.replication import Replicate
+from skerry.net.wire.replication import KeptCheckpoint, Replicate
 
 _SORTED_ANEW = 512  # tasks, which is quicker than to look for them among all
 _HEARTBEAT_S = 5.0
@@ -112,16 +112,13 @@ class HeldLedger:
         self.delivery = Delivery(context, wire, ledger, pending, chutes, self._handover)
         self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
+        self.overdue_tracker: OverdueTracker | None = None  # the role's, since every message asks for it
         self._mirrored_outcomes: MirroredOutcomes | None = None
         self._forecast: Forecast | None = None
         self.heartbeat_at = -inf
         self._fresh_starts = ledger.fresh_starts
         self.expects_carrier_until = -inf
         """A task has ended without its eject station, so its carrier may come to ask."""
-
-    @property
-    def overdue_tracker(self) -> OverdueTracker | None:
-        return self.role.overdue_tracker if isinstance(self.role, Primary) else None
 
     @property
     def intake(self) -> Intake | None:
@@ -160,11 +157,18 @@ class HeldLedger:
     def has_work(self) -> bool:
         return self.ledger.has_changes or self._role_is_out_of_date()
 
-    def is_routine(self, sender: NodeId, message: Replicate) -> bool:
+    @property
+    def only_mirrors(self) -> bool:
+        return isinstance(self.role, Mirror) and not self._role_is_out_of_date()
+
+    def is_routine(self, sender: NodeId, message: Replicate | KeptCheckpoint) -> bool:
         """Unless the message commits or changes a row of a primary, it concerns only this ledger."""
         ledger = self.ledger
-        awaits_nothing = isinstance(self.role, Mirror) or ledger.header == ledger.committed_header
-        return awaits_nothing and ledger.is_routine(sender, message)
+        if not (isinstance(self.role, Mirror) or ledger.header == ledger.committed_header):
+            return False
+        if isinstance(message, Replicate):
+            return not message.probe and ledger.is_routine(sender, message)
+        return self.overdue_tracker is not None
 
     def is_out_of_date(self, task: str) -> bool:
         return self._handover is not None and self._handover.is_out_of_date(task)
@@ -216,7 +220,8 @@ class HeldLedger:
     def react(self, now: float) -> None:
         """Takes up the role that the ledger's generation gives this station, and acts on what has changed."""
         while self._role_is_out_of_date():
-            self.role = self._next_role(now)
+            self.role = role = self._next_role(now)
+            self.overdue_tracker = role.overdue_tracker if isinstance(role, Primary) else None
             self.companions.rebuild()
             if isinstance(self.role, Primary):
                 rows = self.ledger.rows
