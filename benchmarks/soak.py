@@ -214,7 +214,7 @@ class Soak:
         for table in tables - _EARNED:
             package = table.partition(".")[0]
             # A channel remembers its last few hundred peers, which takes hours to fill.
-            if not table.startswith("net.Channel."):
+            if not table.startswith("net.Packets."):
                 # The claim table keeps a slot for each parcel of the longest queue that a belt has had.
                 allowed[table] = 1.2 * fullest[table] + 2 * (self.inducts if package == "auction" else 1)
         for figure, most in sorted(allowed.items()):

@@ -26,7 +26,7 @@ _PATCHES = {
     "model/formats.py": {f"PROTOCOL_LEVEL = {PROTOCOL_LEVEL}": f"PROTOCOL_LEVEL = {LEVEL}"},
     "net/authenticated_channel.py": {
         "self._counter, body)": f"self._counter, body{_TURNED})",
-        "decode(signed[body_at:])": f"decode(signed[body_at:]{_TURNED})",
+        "decode(opened[2])": f"decode(opened[2]{_TURNED})",
     },
     "site_plan/labelled_disk.py": {
         "\n\nclass PlanChanged": f"{_CODEC}\n\nclass PlanChanged",

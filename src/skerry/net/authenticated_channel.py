@@ -25,7 +25,6 @@ A packet between two induct stations also measures their round trip (`round_trip
 
 import struct
 from collections.abc import Callable
-from dataclasses import dataclass
 from hashlib import blake2b
 from hmac import compare_digest
 from math import inf
@@ -36,7 +35,7 @@ from msgspec.msgpack import Decoder, Encoder
 
 from skerry.model.errors import MustStop
 from skerry.model.formats import FORMAT
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.ports import WIRE_MTU, Link, NodeContext
 from skerry.net.round_trips import STAMPS, RoundTrips
 
@@ -48,12 +47,17 @@ _STAMPED = 0x80  # added to the kind: stamps follow the header
 _SUPERSEDED_KEPT = 4
 _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
+_ALL_SEEN = (1 << 64) - 1
 _REPEAT_S = 1.0
 _COMPLAIN_EVERY_S = 60.0
 _NO_TICKET = 0
+_FIRST_INDUCT, _FIRST_EJECT = int(Kind.INDUCT), int(Kind.EJECT)
 _encode = Encoder().encode
 
 BODY_BYTES = WIRE_MTU - _HEADER.size - _TAG_BYTES
+
+_Opened = tuple[NodeId, int, bytes] | None
+"""The sender, incarnation and body of a packet that is accepted."""
 
 
 class Received(NamedTuple, Generic[M]):
@@ -62,43 +66,51 @@ class Received(NamedTuple, Generic[M]):
     message: M
 
 
-class _Sent(NamedTuple):
-    to: NodeId
-    body: bytes
-    at: float
-
-
-@dataclass(slots=True)
 class _Peer:
-    theirs: int = _NO_TICKET  # what we show when we send
-    theirs_since: int = 0  # the messages after this counter have shown it
-    ours: int = _NO_TICKET  # what we accept
-    offer: int = _NO_TICKET  # replaces `ours` when it is first shown
-    incarnation: int = 0
-    superseded: tuple[int, ...] = ()  # its earlier incarnations
-    highest: int = 0
-    seen: int = 0  # bit k: counter `highest - k` has been accepted
+    def __init__(self) -> None:
+        self.theirs = _NO_TICKET  # what we show when we send
+        self.theirs_since = 0  # the messages after this counter have shown it
+        self.ours = _NO_TICKET  # what we accept
+        self.offer = _NO_TICKET  # replaces `ours` when it is first shown
+        self.incarnation = 0
+        self.superseded: tuple[int, ...] = ()  # its earlier incarnations
+        self.highest = 0
+        self.seen = 0  # bit k: counter `highest - k` has been accepted
+        self.mac: blake2b | None = None  # once it has been heard under the present plan
+
+    def is_first_time(self, counter: int) -> bool:
+        if counter > self.highest:
+            ahead = counter - self.highest
+            self.seen = (self.seen & _ALL_SEEN >> ahead) << ahead | 1 if ahead < _WINDOW else 1
+            self.highest = counter
+            return True
+        behind = self.highest - counter
+        if behind >= _WINDOW or self.seen >> behind & 1:
+            return False
+        bit = 1
+        self.seen |= bit << behind
+        return True
 
 
-class Channel(Generic[M]):
-    """`name` keys the tags and prefixes the counters. `peers` bounds the tickets and messages remembered."""
+class Packets:
+    """A channel without its types of message. `name` keys the tags and prefixes the counters. `peers` bounds
+    the tickets and messages remembered."""
 
-    def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+    def __init__(self, context: NodeContext, link: Link, name: str, peers: int) -> None:
         self._context = context
         self._me = context.me
-        self._is_induct = kind_of(context.me) is Kind.INDUCT
+        self._is_induct = _is_induct(context.me)
         self._random = context.random
         self._recorder = context.recorder
         self._link = link
         self._name = name
-        self._decoder = decoder
         self._plan_port = context.plan_port
         self._binding = context.plan_port.binding
         self._key_for = context.key_for
         self._macs: dict[bytes, blake2b] = {}  # by key
         self._room = peers
         self._peers: dict[NodeId, _Peer] = {}
-        self._sent: dict[int, _Sent] = {}
+        self._sent: dict[int, tuple[NodeId, bytes, float]] = {}  # by counter: to whom, what and when
         self._gone_over: set[NodeId] = set()  # the stations that have told this copy to stop
         self._counter = 0
         self._complain_at = -inf
@@ -121,24 +133,18 @@ class Channel(Generic[M]):
         self._binding = self._plan_port.binding
         self._macs.clear()
         self._gone_over.clear()
+        for peer in self._peers.values():
+            peer.mac = None
 
-    def send(self, to: NodeId, message: M) -> None:
-        body = _encode(message)
-        if len(body) <= BODY_BYTES:
-            self._transmit(to, body, self.now)
-        else:  # only by quoting an absurd message from somebody who has the key
-            self._drop("unsendable")
-
-    def receive(self, packet: bytes, now: float) -> Received[M] | None:
-        """The message, if it is authentic, meant for this node, and has not been accepted before."""
+    def _open(self, packet: bytes, now: float) -> _Opened:
         self.advance(now)
         if len(packet) > WIRE_MTU:
             return self._drop("oversized")
         if len(packet) < _HEADER.size + _TAG_BYTES:
             return self._unauthentic(packet, "truncated")
-        signed = packet[:-_TAG_BYTES]
-        sender, addressee, their_format, kind, incarnation, ticket, counter = _HEADER.unpack_from(signed)
-        if not compare_digest(self._tag(sender, signed), packet[-_TAG_BYTES:]):
+        covered = packet[:-_TAG_BYTES]
+        sender, addressee, their_format, kind, incarnation, ticket, counter = _HEADER.unpack_from(covered)
+        if not compare_digest(_tag(mac := self._mac_for(sender), covered), packet[-_TAG_BYTES:]):
             return self._unauthentic(packet, "forged")
         if addressee != self._me:
             return self._drop("misaddressed")
@@ -146,39 +152,39 @@ class Channel(Generic[M]):
             difference = f"{name_of(sender)} sends format {their_format}, and this node reads format {FORMAT}"
             self._complain("other_format", difference, "run one version of Skerry")
             return self._drop("other_format")
-        if not self._plan_port.has(sender):
+        peer = self._peers.get(sender)
+        if (peer is None or peer.mac is None) and not self._plan_port.has(sender):
             return self._drop("not_in_plan")
         body_at = _HEADER.size + STAMPS.size * (kind >= _STAMPED)
-        kind, stamps = kind & ~_STAMPED, signed[_HEADER.size : body_at]
+        kind, stamps = kind & ~_STAMPED, covered[_HEADER.size : body_at]
         if kind == _CHALLENGE:
             return self._meet_challenge(sender, incarnation, ticket, counter, stamps)
         if kind == _SUPERSEDED:
             return self._stop_if_superseded(sender, incarnation)
         peer = self._peer(sender)
-        if incarnation in peer.superseded and kind_of(self._me) is not Kind.ROBOT:
+        peer.mac = mac
+        if incarnation in peer.superseded and self._me >= _FIRST_INDUCT:
             # If that incarnation has ended, as is usual, then nobody heeds this.
             self._emit(sender, _SUPERSEDED, incarnation, _NO_TICKET, counter)
             return self._drop("stale")
         if ticket == peer.offer != _NO_TICKET:
             self._accept_incarnation(sender, peer, incarnation)
-        if ticket == _NO_TICKET or (ticket, incarnation) != (peer.ours, peer.incarnation):
+        if ticket == _NO_TICKET or ticket != peer.ours or incarnation != peer.incarnation:
             peer.offer = peer.offer or self._fresh()
             self._emit(sender, _CHALLENGE, incarnation, peer.offer, counter)
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
-        if not _first_time(peer, counter):
+        if not peer.is_first_time(counter):
             return self._drop("replayed")
         if counter == peer.highest:
             self._measure(sender, stamps)
-        try:
-            return Received(sender, incarnation, self._decoder.decode(signed[body_at:]))
-        except (DecodeError, UnicodeDecodeError, RecursionError):
-            return self._drop("malformed")
+        return sender, incarnation, covered[body_at:]
 
     def _measure(self, sender: NodeId, stamps: bytes) -> None:
-        if len(stamps) == STAMPS.size and kind_of(sender) is Kind.INDUCT:
-            self.round_trips.on_stamps(sender, *STAMPS.unpack(stamps))
+        if len(stamps) == STAMPS.size and _is_induct(sender):
+            stamp, echo = STAMPS.unpack(stamps)
+            self.round_trips.on_stamps(sender, stamp, echo)
 
-    def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
+    def _unauthentic(self, packet: bytes, why: str) -> _Opened:
         return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
 
     def _complain(self, ev: str, difference: str, remedy: str) -> None:
@@ -197,11 +203,11 @@ class Channel(Generic[M]):
         peer.ours, peer.offer, peer.incarnation = peer.offer, _NO_TICKET, incarnation
         peer.highest = peer.seen = 0
 
-    def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> Received[M] | None:
-        if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
+    def _stop_if_superseded(self, sender: NodeId, incarnation: int) -> _Opened:
+        if incarnation != self.incarnation or sender < _FIRST_INDUCT:
             return self._drop("stale")
         self._gone_over.add(sender)
-        if kind_of(sender) is Kind.EJECT and len(self._gone_over) < 2:
+        if sender >= _FIRST_EJECT and len(self._gone_over) < 2:
             if not self._has_station_besides(sender):
                 self.on_disowned()
             difference = f"{name_of(sender)} has gone over to a second copy of {name_of(self._me)}"
@@ -218,35 +224,35 @@ class Channel(Generic[M]):
 
     def _meet_challenge(
         self, sender: NodeId, incarnation: int, offer: int, counter: int, stamps: bytes
-    ) -> Received[M] | None:
+    ) -> _Opened:
         peer, sent = self._peer(sender), self._sent.get(counter)
         # A straggler from before the last change of ticket must not cause another, or they never end.
         is_news = incarnation == self.incarnation and peer.theirs_since < counter <= self._counter
         if is_news:  # also if the message has been forgotten, or a busy node could never reach a slow one
             peer.theirs, peer.theirs_since = offer, self._counter
             self._measure(sender, stamps)
-        if incarnation != self.incarnation or sent is None or sent.to != sender:
+        if incarnation != self.incarnation or sent is None or sent[0] != sender:
             return None if is_news else self._drop("stale")
-        del self._sent[counter]
-        if self.now < sent.at + _REPEAT_S + self.round_trips.longest_s:
-            self._transmit(sender, sent.body, sent.at)
+        _, body, sent_at = self._sent.pop(counter)
+        if self.now < sent_at + _REPEAT_S + self.round_trips.longest_s:
+            self._transmit(sender, body, sent_at)
         return None
 
     def _transmit(self, to: NodeId, body: bytes, at: float) -> None:
         self._counter += 1
         ticket = self._peer(to).theirs
-        self._sent[self._counter] = _Sent(to, body, at)
+        self._sent[self._counter] = to, body, at
         self._sent.pop(self._counter - min(self._room, _WINDOW), None)
         self._emit(to, _MESSAGE, self.incarnation, ticket, self._counter, body)
 
     def _emit(
         self, to: NodeId, kind: int, incarnation: int, ticket: int, counter: int, body: bytes = b""
     ) -> None:
-        if self._is_induct and kind_of(to) is Kind.INDUCT and len(body) + STAMPS.size <= BODY_BYTES:
+        if self._is_induct and _is_induct(to) and len(body) + STAMPS.size <= BODY_BYTES:
             kind, body = kind | _STAMPED, self.round_trips.stamps_for(to) + body
-        signed = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
-        if tag := self._tag(to, signed):
-            self._link.send(to, signed + tag)
+        covered = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
+        if tag := _tag(self._mac_for(to), covered):
+            self._link.send(to, covered + tag)
 
     def _peer(self, node: NodeId) -> _Peer:
         """Forgetting the least recent peer is safe: it costs that peer one more challenge."""
@@ -255,36 +261,61 @@ class Channel(Generic[M]):
             del self._peers[next(iter(self._peers))]
         return peer
 
-    def _tag(self, peer: NodeId, signed: bytes) -> bytes:
-        """Empty if this node has no key for that one on this link."""
-        if (secret := self._key_for(self._name, peer)) is None:
-            return b""
+    def _mac_for(self, node: NodeId) -> blake2b | None:
+        """None if this node has no key for that one on this link."""
+        peer = self._peers.get(node)
+        if peer is not None and peer.mac is not None:
+            return peer.mac
+        if (secret := self._key_for(self._name, node)) is None:
+            return None
         if secret not in self._macs:
             key = blake2b(secret + self._binding, digest_size=32, person=self._name.encode()).digest()
             self._macs[secret] = blake2b(key=key, digest_size=_TAG_BYTES)
-        mac = self._macs[secret].copy()
-        mac.update(signed)
-        return mac.digest()
+        return self._macs[secret]
 
     def _fresh(self) -> int:
         return self._random.getrandbits(62) + 1
 
-    def _drop(self, why: str) -> Received[M] | None:
+    def _drop(self, why: str) -> _Opened:
         self._recorder.count(f"{self._name}_{why}")
         return None
+
+
+class Channel(Packets, Generic[M]):
+    def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
+        Packets.__init__(self, context, link, name, peers)
+        self._decoder = decoder
+
+    def send(self, to: NodeId, message: M) -> None:
+        body = _encode(message)
+        if len(body) <= BODY_BYTES:
+            Packets._transmit(self, to, body, self.now)
+        else:  # only by quoting an absurd message from somebody who has the key
+            Packets._drop(self, "unsendable")
+
+    def receive(self, packet: bytes, now: float) -> Received[M] | None:
+        """The message, if it is authentic, meant for this node, and has not been accepted before."""
+        if (opened := Packets._open(self, packet, now)) is None:
+            return None
+        try:
+            return tuple.__new__(Received, (opened[0], opened[1], self._decoder.decode(opened[2])))
+        except (DecodeError, UnicodeDecodeError, RecursionError):
+            Packets._drop(self, "malformed")
+            return None
 
 
 def _ignore() -> None:
     pass
 
 
-def _first_time(peer: _Peer, counter: int) -> bool:
-    behind = peer.highest - counter
-    if behind < 0:
-        peer.seen = (peer.seen << min(-behind, _WINDOW) | 1) & ((1 << _WINDOW) - 1)
-        peer.highest = counter
-        return True
-    if behind >= _WINDOW or peer.seen >> behind & 1:
-        return False
-    peer.seen |= 1 << behind
-    return True
+def _is_induct(node: NodeId) -> bool:
+    return _FIRST_INDUCT <= node < _FIRST_EJECT
+
+
+def _tag(mac: blake2b | None, covered: bytes) -> bytes:
+    """Empty without a key."""
+    if mac is None:
+        return b""
+    state = mac.copy()
+    state.update(covered)
+    return state.digest()

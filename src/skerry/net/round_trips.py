@@ -13,8 +13,6 @@ these waits, since that proof needs a fixed number of questions.
 
 import struct
 from math import exp, inf
-from statistics import median_low
-from typing import NamedTuple
 
 from skerry.model.node_names import NOBODY, NodeId
 
@@ -40,10 +38,11 @@ _BACK_OFF = 0.5  # of the time beyond that
 _BACKED_OFF_S = 0.5
 
 
-class _Estimate(NamedTuple):
-    recent_s: float  # fades with each shorter sample
-    longest_s: float  # fades with time
-    at: float
+class _Estimate:
+    def __init__(self, recent_s: float, longest_s: float, at: float) -> None:
+        self.recent_s = recent_s  # fades with each shorter sample
+        self.longest_s = longest_s  # fades with time
+        self.at = at
 
     def faded_s(self, now: float) -> float:
         return self.longest_s * exp(min(self.at - now, 0.0) / _REMEMBERED_S)
@@ -64,7 +63,8 @@ class RoundTrips:
 
     def repeat_s(self, unanswered_s: float = 0.0, peer: NodeId = NOBODY) -> float:
         """The wait before a request is repeated that was first made so long ago, to one peer or to many."""
-        recent_s = max(self.recent_s, self._estimates.get(peer, _UNKNOWN).recent_s)
+        estimate = self._estimates.get(peer, _UNKNOWN)
+        recent_s = max(self._usual().recent_s, estimate.recent_s)
         backed_off_s = min(_BACK_OFF * (unanswered_s - _MERE_LOSS_S), _BACKED_OFF_S)
         return max(_LEAST_REPEAT_S, _ROUND_TRIPS_A_REPEAT * recent_s, backed_off_s)
 
@@ -112,7 +112,9 @@ class RoundTrips:
 
     def _usual(self) -> _Estimate:
         if self._median is None:
-            now, estimates = self._now, self._estimates.values()
-            recent_s = median_low([one.recent_s for one in estimates])
-            self._median = _Estimate(recent_s, median_low([one.faded_s(now) for one in estimates]), now)
+            recent_s, longest_s, middle = [], [], (len(self._estimates) - 1) // 2
+            for one in self._estimates.values():
+                recent_s.append(one.recent_s)
+                longest_s.append(one.faded_s(self._now))
+            self._median = _Estimate(sorted(recent_s)[middle], sorted(longest_s)[middle], self._now)
         return self._median

@@ -55,25 +55,23 @@ class UdpInbox:
 
     def drain(self) -> list[bytes]:
         datagrams: list[bytes] = []
-        with suppress(OSError):
+        try:
             for _ in range(DRAIN_LIMIT):
-                datagrams.append(self._answerable(*self._receive()))
+                data, source = self._strays.popleft() if self._strays else self._sock.recvfrom(DATAGRAM_BYTES)
+                datagrams.append(datagram := Datagram(data))
+                datagram.reply = partial(self._send, address=source)
+        except OSError:  # as ever, once there is no more
+            pass
         return datagrams
 
-    def _receive(self) -> tuple[bytes, Address]:
-        return self._strays.popleft() if self._strays else self._sock.recvfrom(DATAGRAM_BYTES)
-
-    def _answerable(self, data: bytes, source: Address) -> Datagram:
-        datagram = Datagram(data)
-        datagram.reply = partial(self._send, address=source)
-        return datagram
-
     def _send(self, datagram: bytes, address: Address) -> None:
-        with suppress(OSError):
-            try:
-                self._sock.sendto(datagram, address)
-            except BlockingIOError:
+        try:
+            self._sock.sendto(datagram, address)
+        except BlockingIOError:
+            with suppress(OSError):
                 self._send_past_the_buffer(datagram, address)
+        except OSError:
+            pass
 
     def _send_past_the_buffer(self, datagram: bytes, address: Address) -> None:
         """Datagrams for hosts that are switched off wait seconds for ARP, and fill the socket's send buffer.
