@@ -4,7 +4,7 @@ from skerry.net.round_trips cimport RoundTrips
 
 ctypedef unsigned long long word
 
-cdef word _ALL_SEEN, _WINDOW
+cdef word _ALL_SEEN
 cdef long long _FIRST_INDUCT, _FIRST_EJECT
 
 @cython.final

@@ -10,6 +10,7 @@ protocol survives like any crash, and clients see a lost connection: "unknown, r
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import closing
+from functools import partial
 from math import inf
 from selectors import DefaultSelector, SelectorKey
 from typing import Any
@@ -76,8 +77,11 @@ class AsyncStation:
         self._station_loop = self._loop.station_loop = StationLoop(
             station, follow_up, radio, feeds, self.clock, self._selector.fileno(), workers
         )
-        self._selector.wait = lambda at_most_s: self._guarded(self._station_loop.run_for, at_most_s)
         self._station_loop.step(False, False)
+        self._loop.call_soon(self._take_over_the_waiting)
+
+    def _take_over_the_waiting(self) -> None:
+        self._selector.wait = partial(self._guarded, self._station_loop.run_for)
 
     def ask(self, call: Callable[[float, Reply], None]) -> asyncio.Future[TaskResponse]:
         """Makes one of the station's client calls at once, given the time and a reply."""

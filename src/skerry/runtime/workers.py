@@ -1,4 +1,4 @@
-"""Threads that do a station's syncs. With `concurrent.futures`, handing one over cost as much as making it."""
+"""Threads for a station's syncs. With `concurrent.futures`, handing one over cost as much as making it."""
 
 import os
 import threading
