@@ -56,13 +56,11 @@ def test_a_fleet_agrees_within_two_seconds_in_a_flood(expect_kept):
 
 
 @pytest.mark.full
-@known_issue(65, "stations list parcels before the clocks of a starting fleet have met")
 def test_a_fleet_that_starts_agrees_within_five_seconds(expect_kept):
     expect_kept(4, START, "hallbrook.map", seed=9304, cores=3, duration_s=20)
 
 
 @pytest.mark.full
-@known_issue(66, "the merge of many tasks on a moving fleet fills the processors")
 def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(expect_kept):
     expect_kept(4, MOVING_STORM, "hallbrook-chargers.map", seed=9301, cores=1.6, from_s=MERGE_AT_S + MERGED_S)
 

@@ -12,13 +12,15 @@ and so does a parcel that is offered in a halt. That counts as demand meanwhile:
 vehicle's, and then another will come.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
 from skerry.auction.bidding.bids_ahead import BidsAhead
+from skerry.auction.bidding.lateness import Lateness
 from skerry.auction.bidding.pickup_order import Waiting, next_pickup
+from skerry.auction.bidding.selection import PASSED_OVER_S
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
@@ -112,6 +114,7 @@ class DefaultAuctioneer:
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._blockage = Blockage(context)
+        self._lateness = Lateness()
         self._awards = context.random.getrandbits(32)
         self._start()
 
@@ -226,7 +229,8 @@ class DefaultAuctioneer:
         self._recorder.count("awards")
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
-        parcel.awarded, parcel.untold_until = robot, min(parcel.untold_until, now + _UNTOLD_AWARD_S)
+        untold_s = _UNTOLD_AWARD_S + 2 * self._lateness.mean_s
+        parcel.awarded, parcel.untold_until = robot, min(parcel.untold_until, now + untold_s)
         self._list_at = min(self._list_at, parcel.untold_until)
         self._demand.on_served(robot, logical_now_s)
         if listed := self._slots.listed.get(task):
@@ -266,13 +270,16 @@ class DefaultAuctioneer:
             self._open_if_put_off(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
+        self._watch_the_lateness(now)
         if self._opened:
             self._check_epoch(changes, now)
             self._hold_auction(now, logical_now_s)
         else:
             self._list_at = inf
         # What is not urgent waits for the step that the next beacon brings.
-        return min(self._list_at, self._gossip.send(now, logical_now_s))
+        wake = min(self._list_at, self._gossip.send(now, logical_now_s))
+        self._lateness.alarm_at = max(now, wake)
+        return wake
 
     # Epochs
 
@@ -320,7 +327,8 @@ class DefaultAuctioneer:
             self._advertise(now, logical_now_s)
         elif logical_now_s >= self._adviser.due_s:
             self._adviser.advise(logical_now_s)
-        if self._parcels and now >= self._reorder_at and self._bids.may_reorder(logical_now_s):
+        may_reorder = self._parcels and now >= self._reorder_at and not self._lateness.is_busy
+        if may_reorder and self._bids.may_reorder(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             self._bids.reorder(self._demand.bidders(logical_now_s), logical_now_s)
 
@@ -328,12 +336,29 @@ class DefaultAuctioneer:
         if not self._held_back or now < self._readmit_at:
             return False
         self._readmit_at = now + _READMIT_EVERY_S
-        kinds = filter(self._may_list, self._held_back)
+        kinds = (one for one in self._held_back if self._may_list(one, now))
         return any(self._admission.allows(one, logical_now_s) for one in kinds)
 
-    def _may_list(self, requires: int) -> bool:
-        listed = self._slots.listed.values() if self._blockage.is_blocked else ()
+    def _may_list(self, requires: int, now: float) -> bool:
+        """However late the fleet is, a parcel that has long been passed over may call a robot."""
+        is_late = self._lateness.is_late
+        alike = (one for one in self._parcels.values() if one.requires == requires)
+        if is_late and all(now < one.rank_s + PASSED_OVER_S for one in alike):
+            return False
+        if self._admission.would_be_overdue(self._gossip.clock.at(now)) and self.fleet_halted(now):
+            return False
+        listed = self._slots.listed.values() if is_late or self._blockage.is_blocked else ()
         return not (self._calling or any(one.requires == requires for one in listed))
+
+    def _watch_the_lateness(self, now: float) -> None:
+        lateness, was_overloaded = self._lateness, self._lateness.is_overloaded
+        lateness.observe(self._gossip.lateness_s, now)
+        if lateness.is_busy:
+            self._admission.on_busy()
+        if lateness.is_overloaded and not was_overloaded:
+            self._recorder.count("auction_overloaded")
+            if self._slots.listed and not self.fleet_halted(now):
+                self._begin_epoch(now)
 
     def _watch_for_a_blockage(self, now: float, logical_now_s: float) -> None:
         """A new epoch takes all the belt's parcels out of the auction with one record."""
@@ -358,6 +383,8 @@ class DefaultAuctioneer:
             parcel, listed = self._parcels[task], self._slots.listed.get(task)
             if parcel.awarded is not None and now < parcel.untold_until:
                 self._list_at = min(self._list_at, parcel.untold_until)
+            elif parcel.awarded is not None and listed is None and self._lateness.is_overloaded:
+                self._list_at = min(self._list_at, now + _UNTOLD_AWARD_S)
             elif listed is not None:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
             else:
@@ -366,7 +393,7 @@ class DefaultAuctioneer:
             self._bids.collect(self._demand.bidders(logical_now_s), logical_now_s)
         free = self._slots.free()
         for task, parcel in unlisted:
-            if parcel.awarded is None and not self._admits(parcel.requires, logical_now_s):
+            if parcel.awarded is None and not self._admits(parcel.requires, now, logical_now_s):
                 self._held_back.add(parcel.requires)
             elif (slot := next(free, None)) is not None:
                 listed = self._put_up(task, slot, now)
@@ -378,8 +405,8 @@ class DefaultAuctioneer:
         if self._held_back and (wait_s := self._admission.waits_until_s() - logical_now_s) > 0:
             self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 
-    def _admits(self, requires: int, logical_now_s: float) -> bool:
-        if not self._may_list(requires) or requires in self._held_back:
+    def _admits(self, requires: int, now: float, logical_now_s: float) -> bool:
+        if requires in self._held_back or not self._may_list(requires, now):
             return False
         return self._admission.allows(requires, logical_now_s, has_bid=self._bids.best(requires) is not None)
 
@@ -444,14 +471,14 @@ class DefaultAuctioneer:
     # Waiting out an emergency stop
 
     def fleet_halted(self, now: float) -> bool:
-        return bool(halted := self._word_of_halts(now)) and all(halted)
+        halted = self._word_of_halts(now)
+        return next(halted, False) and all(halted)
 
-    def _word_of_halts(self, now: float) -> list[bool]:
+    def _word_of_halts(self, now: float) -> Iterator[bool]:
         """Whether its robot is halted, for each claim and each recent intent."""
         claims = (claim for listing in self._table.listings.values() for claim in listing.in_order())
-        halted = [claim.halted for claim in claims if claim.robot != NOBODY]
-        halted += [intent.halted for intent in self._adverts.recent_intents(self._gossip.clock.at(now))]
-        return halted
+        yield from (claim.halted for claim in claims if claim.robot != NOBODY)
+        yield from (intent.halted for intent in self._adverts.recent_intents(self._gossip.clock.at(now)))
 
     def _resume(self, now: float) -> None:
         self._deferring = False

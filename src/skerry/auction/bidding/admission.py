@@ -10,7 +10,7 @@ yet how large the table will be. `flood_tally` deals with that.
 
 All stations may be ready to list a backlog at the same moment: after a flood, after a whole fleet's start, or
 when a merge brings word of the other side's pickups. So they then *take turns*, at a fixed rate for the site,
-and each goes on with that until it has caught up.
+and each goes on with that until it has caught up. Turns are longer if `lateness` has caused the backlog.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
@@ -33,6 +33,8 @@ _HEAD = 8
 _CAUGHT_UP_S = 5.0
 _LONGEST_TURN_S = 0.5
 """Or the stations of a very large site would list more slowly than they load."""
+_CATCHING_UP = 3.0
+"""Turns are this many times as long once the fleet has been busy."""
 _UNTIED_TURNS = 3
 """A parcel that is listed without a claimant draws several bids, and every robot weighs it."""
 _OWN_UNCLAIMED = 2
@@ -55,20 +57,29 @@ class Admission:
         self._table = table
         self._config = config
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
-        self._listed_s = self._backlog_s = -inf
+        self._listed_s, self._backlog_s = 0.0, -inf
         self._turns = 1
+        self._is_catching_up = False
         self._waiting = 0
         self._belt_changed_s = 0.0
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
-        if self._opening_s <= logical_now_s < self._starting_s:
-            listing = self._table.listings.get(self._induct)
-            if waiting <= (listing.count if listing else 0):  # nothing is left of what piled up meanwhile
+        listing = self._table.listings.get(self._induct)
+        if waiting <= (listing.count if listing else 0):  # nothing is left of what piled up
+            self._is_catching_up = False
+            if self._opening_s <= logical_now_s < self._starting_s:
                 self._starting_s = -inf
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
+
+    def on_busy(self) -> None:
+        self._is_catching_up = True
+
+    def would_be_overdue(self, logical_now_s: float) -> bool:
+        """Whether lateness has held the belt back for longer than a fleet that stands still may list."""
+        return self._is_catching_up and logical_now_s > self._belt_changed_s + _HALTED_LISTING_S
 
     def on_listed(self, logical_now_s: float, *, is_tied: bool) -> None:
         self._listed_s, self._turns = logical_now_s, 1 if is_tied else _UNTIED_TURNS
@@ -101,7 +112,10 @@ class Admission:
     def _paced_until_s(self) -> float:
         """For any parcel, in a flood or just after a fleet's start."""
         flood_s = self._tally.held_until_s(self._listed_s, self._turns)
-        return max(flood_s, min(self._starting_s, self._turn_among_s(len(self._context.floor.induct_ids))))
+        turn_s = self._turn_among_s(len(self._context.floor.induct_ids))
+        if self._is_catching_up:
+            return max(flood_s, self._listed_s + _CATCHING_UP * (turn_s - self._listed_s))
+        return max(flood_s, min(self._starting_s, turn_s))
 
     def _has_room(self, logical_now_s: float) -> bool:
         is_full = sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed

@@ -17,7 +17,7 @@ from functools import reduce
 from typing import NamedTuple
 
 from skerry.auction.bidding.config import HELD_UP_S, BiddingConfig
-from skerry.auction.bidding.damping import Damping
+from skerry.auction.bidding.damping import Damping, crossing_s
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
@@ -31,8 +31,6 @@ from skerry.model.strategy import TIE_S
 
 _LEAST_LEASE_S = 2.5
 """A bid with less than this left of its lease might lapse before the robot could renew it."""
-_AGREEMENT_M_S = 400.0
-"""A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
 _IN_THE_BAY = 1e6
@@ -60,8 +58,8 @@ class BidsAhead:
         config: BiddingConfig,
     ) -> None:
         self._context = context
-        self._crossing_s = context.floor.across_m / _AGREEMENT_M_S
         self._damping = Damping(config, table, publisher)
+        self._crossing_s = crossing_s(context.floor)
         self._table = table
         self._adverts = adverts
         self._publisher = publisher
@@ -99,8 +97,8 @@ class BidsAhead:
         return not (self._damping.is_storm(logical_now_s) or (halted and all(halted)))
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
-        """Gives the next few robots the parcels that they will be loaded with. The order of those behind them
-        would change again."""
+        """Gives the next robot for each berth the parcel that it will be loaded with. The order of those
+        behind them would change again. It also ties the parcels that robots have given up."""
         arriving = [
             bid
             for intent in inbound
@@ -111,7 +109,7 @@ class BidsAhead:
         parcels = [claim for claim in self._parcels() if claim.round < LAST_COUNT]  # those not awarded
         behind, moved, given = {bid.robot for bid in arriving}, [], set[bytes]()
         rooms = {one.robot: max(1, min(one.bids, self._context.positions_of(one.robot))) for one in inbound}
-        soonest = sorted(arriving, reverse=True)[: self._context.equipment.berths + 1]
+        soonest = sorted(arriving, reverse=True)[: self._context.equipment.berths]
         for bid in [one for one in soonest for _ in range(rooms[one.robot])]:
             behind.discard(bid.robot)
             if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
@@ -130,6 +128,7 @@ class BidsAhead:
                 moved += self.first_claim(bid.robot, but=given)
                 self._enter(claim, bid, logical_now_s)
             given.add(claim.key)
+        moved += [claim for claim in parcels if claim.is_withdrawn]
         self.pass_on(moved, inbound, logical_now_s)
 
     def first_claim(self, robot: NodeId, but: Container[bytes] = ()) -> list[Claim]:

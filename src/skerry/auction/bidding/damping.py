@@ -14,10 +14,17 @@ import math
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
 from skerry.auction.gossip import Publisher
+from skerry.floors.floor import Floor
 
 _HALTED_TRADING_S = 3.5
 _USUAL_ROUND_TRIP_S = 0.05
 _SLOWER_AFTER_A_JUMP = 2.0
+_AGREEMENT_M_S = 400.0
+
+
+def crossing_s(floor: Floor) -> float:
+    """A name must have crossed the site before the next sets out. That takes about half this time."""
+    return floor.across_m / _AGREEMENT_M_S
 
 
 class Damping:

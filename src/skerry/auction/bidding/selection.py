@@ -14,7 +14,8 @@ from math import inf
 from typing import NamedTuple
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.bidding.damping import Damping
+from skerry.auction.bidding.damping import Damping, crossing_s
+from skerry.auction.bidding.lateness import LATE_S
 from skerry.auction.consensus.claim import TENTHS, Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
@@ -25,6 +26,10 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
 _LONGEST_BACKOFF_S = 2.0
+_LATE_BACKOFFS = 2.0
+"""For each second by which the fleet is more than late, a bid waits for so many of the longest back-offs."""
+_RETIE_S = 1.0
+"""A station's tie reaches the robots within this time."""
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
@@ -82,7 +87,18 @@ class Selection:
         return max(self._config.least_margin_s(halted=self._halted), self._config.margin_share * cost_s)
 
     def backoff_s(self, cost_s: float) -> float:
-        return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
+        usual_s = min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
+        beyond_s = max(0.0, self._publisher.lateness_s - LATE_S)
+        return usual_s + _LATE_BACKOFFS * beyond_s * self._longest_backoff_s
+
+    def left_alone_s(self, claim: Claim, logical_now_s: float) -> float:
+        """How long a parcel that a robot has given up is left to its station, which may tie it to another
+        with one record. In a storm the withdrawal is at least left to spread. A new parcel can't wait."""
+        if not claim.is_withdrawn or logical_now_s < claim.rank / TENTHS + self._config.stale_s:
+            return 0.0
+        if not self._halted:
+            return max(self._damping.hold_down_s, crossing_s(self._context.floor)) + _RETIE_S
+        return self._damping.hold_down_s if self._damping.is_storm(logical_now_s) else 0.0
 
     def fits(self, parcel: Claim) -> bool:
         return covers(self._context.capabilities.of(self._me), parcel.requires)
@@ -194,10 +210,7 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        # In a storm a withdrawal is left to spread first, unless that would delay a new parcel's allocation.
-        is_new = self._now_s < claim.rank / TENTHS + self._config.stale_s
-        if claim.round and not is_new and self._damping.is_storm(self._now_s):
-            wait_s += self._damping.hold_down_s
+        wait_s += self.left_alone_s(claim, self._now_s)
         return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:

@@ -70,8 +70,8 @@ class Adverts(AdvertTable):
             if (remaining_s := intent.remaining_s(logical_now_s)) > -SLIP_S or intent.stamp_s > renewed_s
         )
 
-    def recent_intents(self, logical_now_s: float) -> list[RobotIntent]:
-        return list(map(RobotIntent.unpack, self.intents_since(logical_now_s - RENEWED_WITHIN_S)))
+    def recent_intents(self, logical_now_s: float) -> Iterator[RobotIntent]:
+        return map(RobotIntent.unpack, self.intents_since(logical_now_s - RENEWED_WITHIN_S))
 
     def next_stamp_s(self, source: int, logical_now_s: float) -> float:
         """A stamp for now, but later than that of the advert that is held."""
