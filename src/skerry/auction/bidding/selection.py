@@ -28,8 +28,10 @@ from skerry.model.ports import NodeContext
 _LONGEST_BACKOFF_S = 2.0
 _LATE_BACKOFFS = 2.0
 """For each second by which the fleet is more than late, a bid waits for so many of the longest back-offs."""
-_RETIE_S = 1.0
+_RETIE_S = 1.5
 """A station's tie reaches the robots within this time."""
+_UNHURRIED_BACKOFFS = 8.0
+"""So far apart, the first bid is heard before the other robots spend a review on theirs."""
 _RESTART_GRACE_S = 2.0
 """When a halt ends it ends for many, so a halted claim gets this long to say that it moves again."""
 
@@ -91,13 +93,16 @@ class Selection:
         beyond_s = max(0.0, self._publisher.lateness_s - LATE_S)
         return usual_s + _LATE_BACKOFFS * beyond_s * self._longest_backoff_s
 
-    def left_alone_s(self, claim: Claim, logical_now_s: float) -> float:
+    def left_alone_s(self, claim: Claim, cost_s: float, logical_now_s: float) -> float:
         """How long a parcel that a robot has given up is left to its station, which may tie it to another
-        with one record. In a storm the withdrawal is at least left to spread. A new parcel can't wait."""
-        if not claim.is_withdrawn or logical_now_s < claim.rank / TENTHS + self._config.stale_s:
+        with one record. In a storm the withdrawal is at least left to spread. A new parcel can't wait, and
+        few robots could bid for a special one."""
+        is_new = logical_now_s < claim.rank / TENTHS + self._config.stale_s
+        if not claim.is_withdrawn or is_new or claim.requires:
             return 0.0
         if not self._halted:
-            return max(self._damping.hold_down_s, crossing_s(self._context.floor)) + _RETIE_S
+            turn_s = min(_UNHURRIED_BACKOFFS * self.backoff_s(cost_s), self._longest_backoff_s)
+            return max(self._damping.hold_down_s, crossing_s(self._context.floor)) + _RETIE_S + turn_s
         return self._damping.hold_down_s if self._damping.is_storm(logical_now_s) else 0.0
 
     def fits(self, parcel: Claim) -> bool:
@@ -210,7 +215,7 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        wait_s += self.left_alone_s(claim, self._now_s)
+        wait_s += self.left_alone_s(claim, cost_s, self._now_s)
         return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:
