@@ -33,6 +33,8 @@ _HEAD = 8
 _CAUGHT_UP_S = 5.0
 _LONGEST_TURN_S = 0.5
 """Or the stations of a very large site would list more slowly than they load."""
+_NO_BACKLOG = 1
+"""So many parcels need not wait for a turn, since a busy fleet still keeps up with what arrives."""
 _CATCHING_UP = 3.0
 """Turns are this many times as long once the fleet has been busy."""
 _UNTIED_TURNS = 3
@@ -60,14 +62,15 @@ class Admission:
         self._listed_s, self._backlog_s = 0.0, -inf
         self._turns = 1
         self._is_catching_up = False
-        self._waiting = 0
+        self._waiting = self._unlisted = 0
         self._belt_changed_s = 0.0
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
         listing = self._table.listings.get(self._induct)
-        if waiting <= (listing.count if listing else 0):  # nothing is left of what piled up
+        self._unlisted = waiting - (listing.count if listing else 0)
+        if self._unlisted <= 0:  # nothing is left of what piled up
             self._is_catching_up = False
             if self._opening_s <= logical_now_s < self._starting_s:
                 self._starting_s = -inf
@@ -113,7 +116,7 @@ class Admission:
         """For any parcel, in a flood or just after a fleet's start."""
         flood_s = self._tally.held_until_s(self._listed_s, self._turns)
         turn_s = self._turn_among_s(len(self._context.floor.induct_ids))
-        if self._is_catching_up:
+        if self._is_catching_up and self._unlisted > _NO_BACKLOG:
             return max(flood_s, self._listed_s + _CATCHING_UP * (turn_s - self._listed_s))
         return max(flood_s, min(self._starting_s, turn_s))
 
