@@ -50,7 +50,6 @@ def test_nodes_get_no_more_than_their_cores_and_one_seed_still_gives_one_history
 
 
 @pytest.mark.full
-@known_issue(64, "each station lists the first parcels of a flood while all are still saving")
 def test_a_fleet_agrees_within_two_seconds_in_a_flood(expect_kept):
     expect_kept(3, FLOOD, "hallbrook.map", seed=9301, cores=7, duration_s=20)
 
