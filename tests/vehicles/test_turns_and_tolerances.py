@@ -191,6 +191,15 @@ def test_no_turn_is_whole_on_the_way_out_of_a_closed_aisle_or_just_after_it(at):
     assert wired.reach(goal) and max(wired.agv.sweeps) < pi / 8
 
 
+def test_a_vehicle_is_led_out_of_a_closed_aisle_after_its_robot_has_restarted():
+    """Bug 4711."""
+    wired = deep_in_a_closed_aisle()
+    wired.kill()
+    wired.floor = parse_floor(map_text([*ROWS[:3], "@@@.@@@@", "@@@@@@@@"]))
+    wired.start()
+    assert wired.run(None, 300, lambda _: abs(wired.agv.at - (3 - 3j)) < 0.05)
+
+
 def test_a_vehicle_that_ignores_turns_is_not_led_out_of_a_closed_aisle():
     def pass_node(agv, node):
         before = agv.theta

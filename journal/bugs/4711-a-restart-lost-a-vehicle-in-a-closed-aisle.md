@@ -1,0 +1,16 @@
+# 4711. A restart lost a vehicle in a closed aisle
+
+## How it showed
+It was found by the tester of closed aisles and grants. A robot restarted while its vehicle, which had a scanner, was in an aisle that had been closed. The vehicle read `off the floor` and stood for good. Its robot never answered the roll call, so the whole fleet crawled.
+
+## Cause
+The driver stored the open aisles only when it chose a route. With a scanner the traffic pilot chooses them all, so nothing was ever stored.
+
+## Fix
+The aisles are also noted wherever the vehicle is located: on an open cell, unless an order may still take it into one that has just been closed.
+
+## Test
+`test_a_vehicle_is_led_out_of_a_closed_aisle_after_its_robot_has_restarted`.
+
+## Cost
+One write to the robot's disk for each change of the floor.
