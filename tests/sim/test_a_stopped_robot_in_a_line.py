@@ -14,6 +14,7 @@ ROWS = [
     ".....S..............",
     "....................",
 ]
+INTENT_LASTS_S = 60
 FAR_CHUTE = [*ROWS[:2], *ROWS[2:3] * 30, *ROWS[2:]]
 FLEET = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\nstations.berths = 2\n[traffic]"
 
@@ -74,12 +75,17 @@ def test_a_robot_passes_silent_ones_once_there_is_room_before_them_though_no_par
 
 
 @pytest.mark.parametrize("dead", [2, 3, 4])
-def test_a_robot_that_comes_back_joins_no_line_behind_a_silent_one(dead):
+def test_a_robot_that_comes_back_joins_no_line_behind_a_silent_one_whose_intent_lasts(dead):
+    """That intent may date from the start. Once it has expired, only sight tells of the dead robot."""
     site = site_with_a_line(dead + 1)
     site.simulation.inject(FaultSpec(kind="crash"), [dead])
     site.run(3)
     for number in range(2 * dead):
         site.save(f"P{number}")
     behind = set(bay_of(site).line[dead - 1 :])
-    assert not site.run(60, lambda: any(cell_of(site, one) in behind for one in range(dead)), step_s=0.2)
-    assert site.simulation.writer.history().counters["robot_passed_in_line"]
+
+    def is_anybody_behind() -> bool:
+        return any(cell_of(site, one) in behind for one in range(dead))
+
+    assert not site.run(INTENT_LASTS_S - site.now, is_anybody_behind, step_s=0.2)
+    assert site.simulation.writer.history().counters["robot_passed_in_line"] >= dead
