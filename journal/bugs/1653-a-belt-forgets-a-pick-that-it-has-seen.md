@@ -12,7 +12,7 @@ A restarted station reads the sensor at once, but follows the loading only once 
 None yet. The second design below has not been tried again since [1820](1820-an-unfinished-pick-counts-as-made.md) was fixed.
 
 ## Test
-`test_a_pick_that_the_belt_has_seen_outlasts_a_power_cut_while_its_robot_is_down` is expected to fail. Seeds 800000129 and 860770145 have had other histories since the timing changed, and pass.
+`test_a_pick_that_the_belt_has_seen_outlasts_a_power_cut_while_its_robot_is_down` is expected to fail. Seed 800000129 has had another history since the timing changed, and passes. So did 860770145 for a while. It is marked again, since its station is now down from 0.1 s into the pick until after its controller has restarted.
 
 ## Cost
 None, as nothing has changed.

@@ -1,6 +1,6 @@
 # 510. A dock link whose round trip takes 2 s or more moves no parcel
 
-It is [open](../../README.md#known-issues).
+It is fixed for round trips under 2.9 s, and is [open](../../README.md#known-issues) for longer ones.
 
 ## How it showed
 It is what is left of [508](508-a-slow-dock-link.md).
@@ -9,13 +9,13 @@ It is what is left of [508](508-a-slow-dock-link.md).
 The station gives each round trip 2 s, because a vehicle's hold and its ticket last only 3 s.
 
 ## Fix
-None yet. Both ends would have to lengthen their times together, which changes the interlock, and lets a station act on older answers.
+The station's waits now follow the measured round trip, as far as the life of a hold allows ([4500](../4500-stations-sleep-through-transfers.md)). For more, both ends would have to lengthen their times together, which changes the interlock.
 
 ## Test
-`test_even_if_its_round_trip_takes_over_two_seconds` in `tests/runtime/test_held_loadings.py` is expected to fail.
+`test_even_if_its_round_trip_takes_over_two_seconds` in `tests/runtime/test_held_loadings.py` passes with 2.2, 2.5 and 2.8 s. The one for over three seconds is expected to fail.
 
 ## Cost
-None, as nothing has changed.
+After a late answer, a station waits up to 3 s for a dead robot before it tries another, for its next four transfers.
 
 ## What was tried and failed
 Longer fixed times were tried on that test's site, for 120 s each. Neither was kept.
