@@ -44,7 +44,7 @@ Forty robots that get a processor only once in a period, with 44 parcels in 200 
 | 1 s | 41 → 43 | 342 → 61 | 28 → 0 | 35,590 → 9,479 | 6,880 → 386 |
 | 2 s | 18 → 37 | 1,309 → 75 | 27 → 2 | 96,362 → 10,909 | 22,842 → 568 |
 
-So a late robot still costs its station more turns than a prompt one, but the excess is 3 to 12% of what it was.
+So a late robot still costs its station more turns than a prompt one, but the excess is 4 to 12% of what it was.
 
 700 solid robots on 3.5 cores, with 0.8 from second 25 to 65 (`benchmarks/scarce_sim.py`), from second 70 to 110, when about 170 parcels come:
 
