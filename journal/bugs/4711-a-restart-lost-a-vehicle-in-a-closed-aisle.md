@@ -7,7 +7,9 @@ It was found by the tester of closed aisles and grants. A robot restarted while 
 The driver stored the open aisles only when it chose a route. With a scanner the traffic pilot chooses them all, so nothing was ever stored.
 
 ## Fix
-The aisles are also noted wherever the vehicle is located: on an open cell, unless an order may still take it into one that has just been closed.
+The aisles of each plan are added to the stored ones when the vehicle is next located. Only a route of the driver's own takes any away.
+
+The first try forgot closed aisles whenever the vehicle stood idle on an open cell. Eight tests showed that its last state may be older than its last move.
 
 ## Test
 `test_a_vehicle_is_led_out_of_a_closed_aisle_after_its_robot_has_restarted`.

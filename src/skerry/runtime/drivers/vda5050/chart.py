@@ -1,7 +1,7 @@
 """The floor in the vehicle's terms: which cell it is on, which way it is to take, and that way's nodes.
 
-A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So the aisles by
-which it was last routed, or among which it last stood on an open cell, are kept on the disk.
+A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So every aisle that
+has been open since this chart last routed it is kept on the disk.
 """
 
 import cmath
@@ -50,6 +50,7 @@ class Chart:
         self._stored = memory.load().get(_AISLES_KEY, b"")
         self._stored_floor: Floor | None = None
         self._routed_on = _with_aisles(floor, self._stored)
+        self._added = floor  # the last floor whose aisles were added to that
         self._avoided: list[tuple[float, Sequence[Cell]]] = []  # until when, and a stretch from its near end
 
     def locate(
@@ -59,13 +60,12 @@ class Chart:
         left since. One that `has_worked` for this robot is known to have the right origin."""
         if (at_m := state.at_m) is None or not self.has_the_map_of(state):
             return None
+        if self._added is not self.floor:  # with a scanner, the traffic pilot chooses all routes
+            self._added, self._routed_on = self.floor, _with_aisles(self.floor, _aisles_of(self._routed_on))
+        self._store_aisles()
         own = at_m - self._origin_m
         expected = ahead or ([] if lifted_at is None else [lifted_at])  # nodes may share a position
         cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, expected)
-        if cell is not None and self.floor.reachable[cell]:
-            may_roll_on = (state.driving or state.is_busy) and self._routed_on.reachable[cell]
-            if not (may_roll_on and self._stored):
-                self._forget_closed_aisles()
         beside = (
             [] if cell is None else self.floor.ground.within(cell, 1.5 + _STOPS_SHORT_M / self.floor.cell_m)
         )
@@ -105,7 +105,8 @@ class Chart:
 
         It leads round the paused places. If no way does, it ends before the first that it meets."""
         if self.floor.reachable[cell]:
-            self._forget_closed_aisles()
+            self._routed_on = self.floor
+            self._store_aisles()
         floor = self._routed_on
         shortest = route(floor, cell, goal)
         if paused := self.paused - {cell}:
@@ -224,14 +225,13 @@ class Chart:
         apart = [(abs(at_m_of(node) - own_m), node.cell) for node in on_its_map]
         return min(apart)[1] if apart and min(apart)[0] < within_m else None
 
-    def _forget_closed_aisles(self) -> None:
+    def _store_aisles(self) -> None:
         """If the disk is full, the next call tries again."""
-        self._routed_on = self.floor
-        if self._stored_floor is not self.floor:
+        if self._stored_floor is not self._routed_on:
             with suppress(DiskError):
-                if (aisles := _aisles_of(self.floor)) != self._stored:
+                if (aisles := _aisles_of(self._routed_on)) != self._stored:
                     self._memory.commit({_AISLES_KEY: aisles})
-                self._stored, self._stored_floor = aisles, self.floor
+                self._stored, self._stored_floor = aisles, self._routed_on
 
 
 def at_m_of(node: Node) -> complex:
