@@ -17,7 +17,7 @@ cdef class Inward:
     cpdef carry(self, bytes record, double logical_now_s)
     cpdef on_called(self, long long caller, list records, double logical_now_s)
     cpdef on_overheard(self, long long caller, long long depth, list records, double logical_now_s)
-    cpdef tuple next_call(self, double round_trip_s, double logical_now_s)
+    cpdef tuple next_call(self, Py_ssize_t most, double round_trip_s, double logical_now_s)
     cpdef list release(self)
     cdef _gather(self, list records, double until_s)
     cdef _remember(self, bytes record, long long taker)

@@ -67,20 +67,20 @@ class Inward:
             self._retry_s = inf
             self.call_s = self.call_s if self._to_acknowledge else inf
 
-    def next_call(self, round_trip_s: float, logical_now_s: float) -> tuple[NodeId, list[bytes]]:
-        """Whom to call now, and with which records. More than fit in a call are worth their own flood."""
+    def next_call(self, most: int, round_trip_s: float, logical_now_s: float) -> tuple[NodeId, list[bytes]]:
+        """Whom to call now, and with which records."""
         is_stuck = self._tries >= _TRIES or self._waves.depth(logical_now_s) in (0, NO_DEPTH)
-        if self.waiting and (is_stuck or len(self.waiting) > MOST_IN_A_CALL):
+        if self.waiting and (is_stuck or len(self.waiting) > _MOST_GATHERED):
             self._gather(self.waiting, logical_now_s)
             self._to_acknowledge = (self._to_acknowledge + self.waiting)[:MOST_IN_A_CALL]
             self.waiting, self._retry_s = [], inf
         if self._to_acknowledge:
-            records, self._to_acknowledge, self.call_s = self._to_acknowledge, [], self._retry_s
+            records, self._to_acknowledge, self.call_s = self._to_acknowledge[:most], [], self._retry_s
             return self._me, records
         self._parent = self._waves.parent(self._tries // _TRIES_A_PARENT)
         self._tries += 1
-        self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s
-        return self._parent, self.waiting
+        self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s * max(1, self._tries - 7)
+        return self._parent, self.waiting[:most]
 
     def release(self) -> list[bytes]:
         records, self._gathered, self.release_s = self._gathered, [], inf

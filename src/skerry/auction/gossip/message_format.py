@@ -27,7 +27,7 @@ QUESTION, HELLO, RECORDS, REPORTS, ADVERTS = 8, 16, 32, 64, 128
 NO_DEPTH = 255
 """The sender knows of no recent wave."""
 
-MOST_IN_A_CALL = 12
+MOST_IN_A_CALL = 40
 """Records."""
 
 FRAMING_BYTES = 23

@@ -14,7 +14,6 @@ worth its cost, so naps are half as long.
 from random import Random
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.auction.gossip.strain import Strain
 from skerry.model.flat import Dice
 from skerry.model.ports import RADIO_GAP_S
 
@@ -31,14 +30,17 @@ _FRESH_S = 0.5
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
 _MOST_ROUND_TRIP_S = 0.12
-_STRAINS_A_ROUND_TRIP = 5.0
 
 
 class Naps:
     def __init__(self, config: GossipConfig, random: Random, *, is_station: bool = False) -> None:
-        self.round_trip_s = _LEAST_ROUND_TRIP_S
+        self.round_trip_s = self._measured_s = _LEAST_ROUND_TRIP_S
         """About how long a frame and its answer take."""
-        self.strain = Strain()
+        self.late_s = 0.0
+        """How long a frame waits for the robots here."""
+        self._spent_s = 0.0
+        self._config = config
+        self._is_station = is_station
         self.until_s = 0.0
         """The end of the latest nap."""
         self._longest_s = config.nap_s if is_station else _LONGEST_NAP_S
@@ -61,12 +63,25 @@ class Naps:
             self._calm_delay_s = min(_SLOW_RADIO_S, max(_FAST_RADIO_S, calm_s))
         self._lateness_s = max(0.0, self._delay_s - self._calm_delay_s - _TOLERANCE_S)
         round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
-        round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
-        self.round_trip_s = max(round_trip_s, _STRAINS_A_ROUND_TRIP * self.strain.late_s)
+        self._measured_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
+        self.set_lateness(self.late_s)
 
-    def own_late_s(self, logical_now_s: float) -> float:
-        """How long this node's alarms, or the frames that brought it news, have lately waited."""
-        return max(self.strain.lately_s, self._lateness_s if logical_now_s < self._news_s + _FRESH_S else 0.0)
+    def set_lateness(self, late_s: float) -> None:
+        self.late_s, self.round_trip_s = late_s, max(self._measured_s, self._config.x_rt * late_s)
+
+    def charge(self, logical_now_s: float) -> float:
+        c = self._config
+        gap_s = c.x_gap0 if self._is_station else min(c.x_most, c.x_gap0 + c.x_gap * self.late_s)
+        self._spent_s = max(self._spent_s, logical_now_s - max(0.5, c.x_burst * gap_s)) + gap_s
+        if self._spent_s <= max(logical_now_s, self.until_s):
+            return 0.0
+        nap_s = (self._spent_s - logical_now_s) * (0.75 + self._dice.roll() / 2)
+        self.until_s = logical_now_s + nap_s + 0.001
+        return nap_s
+
+    def frames_late_s(self, logical_now_s: float) -> float:
+        """How long the frames that brought this node news have lately waited."""
+        return self._lateness_s if logical_now_s < self._news_s + _FRESH_S else 0.0
 
     def in_rush(self, logical_now_s: float) -> bool:
         least = self._rush_records

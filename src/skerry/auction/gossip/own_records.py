@@ -17,19 +17,19 @@ from skerry.auction.consensus.records import KEY_BYTES
 from skerry.auction.gossip.inward import Inward
 from skerry.model.node_names import NOBODY, NodeId
 
-_WAVE_DUE_S = 0.7
-
 
 class OwnRecords:
     def __init__(self, me: NodeId, table: ClaimTable, inward: Inward) -> None:
-        self.due_s = inf
-        """When `take_floods` next has something to do."""
+        self.awaited_since_s = inf
+        """`take_floods` has something to do once the waves should have brought what was sent by this time."""
         self._me = me
         self._table = table
         self._inward = inward
         self._awaited: dict[bytes, tuple[bytes, float]] = {}
-        """By key, the latest record and when a wave should have brought it. The earliest is first."""
+        """By key, the latest record and since when it has been awaited. The earliest is first."""
         self._to_tell: dict[bytes, None] = {}
+        self._untold: set[bytes] = set()
+        """The wait for one of these begins anew when it is sent inward."""
 
     def hide(self, record: bytes, logical_now_s: float) -> bool:
         """Enters a claim's record, unless it is a new bid, or begins an epoch and so changes a whole belt."""
@@ -44,14 +44,14 @@ class OwnRecords:
 
     def tell(self, key: bytes) -> None:
         """The record leaves at the end of the step. A station may list a parcel and tie it before then."""
-        self._to_tell[key], self.due_s = None, -inf
+        self._to_tell[key], self.awaited_since_s = None, -inf
 
     def send_heartbeat(self, record: bytes, logical_now_s: float) -> None:
         """A heartbeat has seconds to spare, so even its own robot learns of it from the wave."""
         self._await(record, logical_now_s)
         self._inward.carry(record, logical_now_s)
 
-    def take_floods(self, logical_now_s: float) -> list[bytes]:
+    def take_floods(self, brought_s: float, logical_now_s: float) -> list[bytes]:
         """Sends the other records inward. Those that a wave has brought meanwhile will merge as no news."""
         store, floods = self._table.store, []
         for key in self._to_tell:
@@ -59,14 +59,18 @@ class OwnRecords:
             if has_parcel(record) and robot_of(record) == NOBODY:
                 floods.append(record)
             elif record != store.shown_for(key):
+                if key in self._untold:
+                    self._await(record, logical_now_s)
                 self._inward.carry(record, logical_now_s)
-        self._to_tell, self.due_s = {}, inf
-        for key, (record, due_s) in list(self._awaited.items()):
-            if due_s > logical_now_s:
-                self.due_s = due_s
+            self._untold.discard(key)
+        self._to_tell, self.awaited_since_s = {}, inf
+        for key, (record, since_s) in list(self._awaited.items()):
+            if since_s > brought_s:
+                self.awaited_since_s = since_s
                 break
             floods.append(record)
             del self._awaited[key]
+            self._untold.discard(key)
         return floods
 
     def _names_me(self, record: bytes) -> bool:
@@ -80,9 +84,10 @@ class OwnRecords:
         if record > store.held(record) and table.merge([record], logical_now_s):
             store.show(record, shown, logical_now_s)
             self._await(record, logical_now_s)
+            self._untold.add(record[:KEY_BYTES])
         return True
 
     def _await(self, record: bytes, logical_now_s: float) -> None:
         self._awaited.pop(record[:KEY_BYTES], None)
-        self._awaited[record[:KEY_BYTES]] = record, logical_now_s + _WAVE_DUE_S
-        self.due_s = min(self.due_s, logical_now_s + _WAVE_DUE_S)
+        self._awaited[record[:KEY_BYTES]] = record, logical_now_s
+        self.awaited_since_s = min(self.awaited_since_s, logical_now_s)

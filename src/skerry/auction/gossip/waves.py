@@ -10,9 +10,12 @@ the sender's *depth*, which is its distance in hops from that wave's root. So ea
 a sequence number does in DSDV (Perkins and Bhagwat, 1994). A node's *parents* are the neighbours of least
 depth that it has heard since.
 
-A station is the root while the site is busy and it hears of no wave from a station that is nearer the middle
-of the floor. Nothing depends on there being exactly one. A node that knows of no recent wave floods its
-records at once, as all nodes do on a calm site.
+A node follows the root of highest *rank*, which is the one nearest the middle of the floor, until no new wave
+has come from it for a while. That time runs from when the node heard the last, so distance does not matter. A
+station is the root while the site is busy and it follows no higher one. Nothing depends on there being
+exactly one. A node that follows none floods its records at once, as all nodes do on a calm site.
+
+Each wave costs every node a step. So while the robots are late, the root leaves out ticks.
 """
 
 from math import inf
@@ -24,12 +27,15 @@ from skerry.model.flat import filled
 from skerry.model.node_names import NOBODY, NodeId
 
 _RECENT_S = 0.8
-"""A wave shows the way for so long after its tick."""
+"""A wave shows the way for so long after it has come, and for longer on a late fleet."""
+_OLDEST_S, _MOST_AGE_S, _AGE_GAIN = 5.0, 1.5, 0.3
+_INWARD_S, _INWARD_AGES = 0.35, 2.0
+"""A record has this long to reach the root, and so many times what waves take to come from there."""
+_MOST_TICKS = 3
 _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
 """The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
-_LARGE_FLEET = 2000
 _CALM_SHARE = 0.75
 """A site stays busy until the share has fallen to this part of what made it so."""
 _RANKS, _TICKS_SENT = 1 << 16, 1 << 8
@@ -42,14 +48,16 @@ class Waves:
         """Of the latest wave that this node knows of."""
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
-        self._me, self._weighed = me, 0
-        self._wave_s, self._is_large = config.wave_s, robots > _LARGE_FLEET
+        self.recent_until_s = -inf
+        self.period_s = self._wave_s = config.wave_s
+        self._me, self._weighed, self._given_up = me, 0, 0
+        self._late_s = self._age_s = 0.0
+        self._late_periods = config.x_period
         self._busy_share = config.busy_robots / max(1, robots)
-        self._depth, self._recent_until_s = NO_DEPTH, -inf
+        self._depth = NO_DEPTH
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
         """The least deep first."""
         self._share, self._news_tick, self._is_busy = 0.0, 0, False
-        self._outranked_until_s = -inf
         self.on_floor(floor)
 
     def on_floor(self, floor: Floor) -> None:
@@ -60,7 +68,17 @@ class Waves:
         return self._depth if self.are_on(logical_now_s) else NO_DEPTH
 
     def are_on(self, logical_now_s: float) -> bool:
-        return logical_now_s < self._recent_until_s
+        return logical_now_s < self.recent_until_s
+
+    def set_lateness(self, late_s: float) -> None:
+        ticks = 1 + int(self._late_periods * late_s / self._wave_s + 0.5)
+        self._late_s, self.period_s = late_s, self._wave_s * min(ticks, _MOST_TICKS)
+
+    def brought_s(self, logical_now_s: float) -> float:
+        """The waves should by now have brought every record that was sent inward before this time."""
+        if not self.are_on(logical_now_s):
+            return inf
+        return self._tick_s_of(self.number) - _INWARD_S - _INWARD_AGES * max(self._age_s, self._depth * self._late_s)
 
     def parent(self, turn: int) -> NodeId:
         """They take turns, the best first. In later turns, neighbours at the node's own depth count too."""
@@ -69,15 +87,15 @@ class Waves:
             count += 1
         return self._parents[turn % count]
 
-    def on_frame(self, sender: NodeId, sent_number: int, depth: int, sent_s: float) -> None:
+    def on_frame(
+        self, sender: NodeId, sent_number: int, depth: int, sent_s: float, logical_now_s: float
+    ) -> None:
         if depth >= NO_DEPTH - 1:
             return
         latest = (self._tick_at(sent_s) + 2) * _RANKS - 1  # the time of sending is rounded down
         number = latest - (latest - sent_number) % (_RANKS * _TICKS_SENT)
-        if number % _RANKS > self._rank >= 0:
-            self._outranked_until_s = max(self._outranked_until_s, self._recent_until(number))
-        if number > self.number:
-            self._follow(number, depth + 1)
+        if number != self.number and self._is_better(number, logical_now_s):
+            self._follow(number, depth + 1, logical_now_s)
         if number == self.number and depth <= self._depth:
             self._depth = min(self._depth, depth + 1)
             self._note_parent(sender, depth)
@@ -89,13 +107,11 @@ class Waves:
         self._weighed = self.number
         return _WAVE_WEIGHT
 
-    def on_news(self, in_rush: bool, logical_now_s: float) -> None:
-        """The node has learnt or written a record. A storm of bids wakes every node with or without waves,
-        and is over sooner without. But a large fleet is in a rush whenever it has no waves."""
-        if in_rush and not self._is_large:
-            return
+    def on_news(self, logical_now_s: float) -> None:
+        """The node has learnt or written a record. Late waves bring news seldom, but for several ticks."""
         if self._rank >= 0 and (tick := self._tick_at(logical_now_s)) > self._news_tick:
-            self._share, self._news_tick = self._share_at(tick) + _BUSY_GAIN, tick
+            ticks = min(float(tick - self._news_tick), self.period_s / self._wave_s)
+            self._share, self._news_tick = self._share_at(tick) + _BUSY_GAIN * ticks, tick
             if self.tick_s == inf and self._may_be_root(logical_now_s):
                 self.tick_s = (tick + 1) * self._wave_s
 
@@ -103,13 +119,24 @@ class Waves:
         """Begins a wave, unless this node has ceased to be the root."""
         tick, self.tick_s = self._tick_at(logical_now_s), inf
         if self._may_be_root(logical_now_s):
-            self._follow(tick * _RANKS + self._rank, 0)
-            self.tick_s = (tick + 1) * self._wave_s
+            self._follow(tick * _RANKS + self._rank, 0, logical_now_s)
+            self.tick_s = tick * self._wave_s + self.period_s
+
+    def _is_better(self, number: int, logical_now_s: float) -> bool:
+        """Neighbours give a silent root up at different times, and must not hand its last wave back."""
+        rank, followed = number % _RANKS, self.number % _RANKS
+        if rank == followed:
+            return number > self.number
+        if rank < followed and self.are_on(logical_now_s):
+            return False
+        is_given_up = rank == self._given_up % _RANKS and number <= self._given_up
+        return not is_given_up and self._tick_s_of(number) > logical_now_s - _OLDEST_S
 
     def _may_be_root(self, logical_now_s: float) -> bool:
         least = self._busy_share * (_CALM_SHARE if self._is_busy else 1.0)
         self._is_busy = self._share_at(self._tick_at(logical_now_s)) >= least
-        return self._is_busy and self._rank >= 0 and logical_now_s >= self._outranked_until_s
+        is_outranked = self.are_on(logical_now_s) and self.number % _RANKS > self._rank
+        return self._is_busy and self._rank >= 0 and not is_outranked
 
     def _share_at(self, tick: int) -> float:
         return self._share * float((1 - _BUSY_GAIN) ** max(0, tick - self._news_tick))
@@ -117,11 +144,15 @@ class Waves:
     def _tick_at(self, logical_now_s: float) -> int:
         return int(logical_now_s / self._wave_s + 1e-6)
 
-    def _recent_until(self, number: int) -> float:
-        return number // _RANKS * self._wave_s + _RECENT_S
+    def _tick_s_of(self, number: int) -> float:
+        return number // _RANKS * self._wave_s
 
-    def _follow(self, number: int, depth: int) -> None:
-        self.number, self._depth, self._recent_until_s = number, depth, self._recent_until(number)
+    def _follow(self, number: int, depth: int, logical_now_s: float) -> None:
+        if number % _RANKS < self.number % _RANKS:
+            self._given_up = self.number
+        self.number, self._depth = number, depth
+        self._age_s += (min(logical_now_s - self._tick_s_of(number), _MOST_AGE_S) - self._age_s) * _AGE_GAIN
+        self.recent_until_s = logical_now_s + _RECENT_S + 2 * (self.period_s - self._wave_s + self._age_s)
         for place in range(_PARENTS):
             self._parents[place], self._depths[place] = NOBODY, NO_DEPTH
 
