@@ -53,6 +53,6 @@ class GossipConfig:
     x_rt: float = 5.0
     x_a: float = 0.0
     x_b: float = 0.0
-    x_c: float = 0.0
+    x_c: float = 15.0
     advert_copies: int = 3
     """An advert that has been heard again this many times is not passed on, except beside a weak link."""

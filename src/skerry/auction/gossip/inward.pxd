@@ -11,7 +11,7 @@ cdef class Inward:
     cdef readonly list waiting, _to_acknowledge, _gathered
     cdef readonly dict _passed
     cdef Waves _waves
-    cdef long long _me, _parent, _tries
+    cdef long long _me, _parent, _tries, _wave
     cdef double _retry_s
 
     cpdef carry(self, bytes record, double logical_now_s)
@@ -19,5 +19,6 @@ cdef class Inward:
     cpdef on_overheard(self, long long caller, long long depth, list records, double logical_now_s)
     cpdef tuple next_call(self, Py_ssize_t most, double round_trip_s, double logical_now_s)
     cpdef list release(self)
+    cdef _take_wave(self)
     cdef _gather(self, list records, double until_s)
     cdef _remember(self, bytes record, long long taker)

@@ -34,6 +34,8 @@ class Inward:
         self._parent, self._tries, self._retry_s = NOBODY, 0, inf
         self._passed: dict[bytes, NodeId] = {}
         """The last few records that this node is done with, and who took each over."""
+        self._wave = 0
+        """The one whose ways those took. By another's they may rightly come here again."""
         self._to_acknowledge: list[bytes] = []
         self._gathered: list[bytes] = []
 
@@ -46,6 +48,8 @@ class Inward:
             self.call_s = self._retry_s = logical_now_s
 
     def on_called(self, caller: NodeId, records: list[bytes], logical_now_s: float) -> None:
+        if self._wave != self._waves.number:
+            self._passed = {}
         for record in records[:MOST_IN_A_CALL]:
             if record not in self._passed:
                 self.carry(record, logical_now_s)
@@ -77,6 +81,7 @@ class Inward:
         if self._to_acknowledge:
             records, self._to_acknowledge, self.call_s = self._to_acknowledge[:most], [], self._retry_s
             return self._me, records
+        self._take_wave()
         self._parent = self._waves.parent(self._tries // _TRIES_A_PARENT)
         self._tries += 1
         self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s * max(1, self._tries - 7)
@@ -86,7 +91,12 @@ class Inward:
         records, self._gathered, self.release_s = self._gathered, [], inf
         return records
 
+    def _take_wave(self) -> None:
+        if self._wave != self._waves.number:
+            self._wave, self._passed = self._waves.number, {}
+
     def _gather(self, records: list[bytes], until_s: float) -> None:
+        self._take_wave()
         for record in records:
             self._remember(record, NOBODY)
         self._gathered += records

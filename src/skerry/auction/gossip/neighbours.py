@@ -32,6 +32,8 @@ FEW = _FEW = 4
 
 _REMEMBERED_S = 1.6
 """On the node's own clock, so that a jump of logical time makes it forget nobody."""
+_VERY_LATE_S = 0.03
+"""Late robots send fewer hellos. From this lateness on they are remembered for twice as long."""
 _HIDDEN = 3
 """A stranger counts for this many relays: where its hellos are lost, others are not heard at all."""
 _RESIGNING_CHANCE = 0.3
@@ -114,7 +116,7 @@ class Neighbours:
     def hello(self, most_bytes: int, now: float, own_late_s: float = 0.0, may_mark: bool = False) -> bytes:
         """Draws the conclusions anew, and returns what to tell the neighbours."""
         heard = self._heard
-        strangers = self._forget(now - _REMEMBERED_S)
+        strangers = self._forget(now - _REMEMBERED_S * min(1 + self.late_s / _VERY_LATE_S, 2.0))
         self.count = heard.count
         if strangers <= _FEW:  # they have only just come
             self.count, strangers = heard.count - strangers, 0

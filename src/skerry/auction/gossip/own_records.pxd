@@ -7,7 +7,6 @@ from skerry.auction.gossip.inward cimport Inward
 @cython.final
 cdef class OwnRecords:
     cdef readonly double awaited_since_s
-    cdef readonly set _untold
     cdef readonly dict _awaited, _to_tell
     cdef long long _me
     cdef ClaimTable _table

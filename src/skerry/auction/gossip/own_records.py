@@ -2,20 +2,31 @@
 
 Most go `inward` to the root, and come back in a wave. Until then they are hidden (see `records`). Two kinds
 are flooded at once, since robots take turns to bid by backing off for only milliseconds: a record that leaves
-a parcel open to bids, and a robot's new bid. A record that no wave has brought in time is flooded too.
+a parcel open to bids, and a robot's new bid. A record that the waves should have brought is sent inward
+again, which costs one path and not a step of every node. It is flooded if that fails too, or the waves end.
 
 A robot near a dock overhears the station's calls, and treats the records about itself as its own. Otherwise
 it would withdraw from a parcel that the station has just given to another, and so open that to bids again.
 """
 
 from math import inf
+from typing import NamedTuple
 
 from skerry.auction.consensus.claim import epoch_of, induct_of, robot_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.listing import has_parcel
 from skerry.auction.consensus.records import KEY_BYTES
 from skerry.auction.gossip.inward import Inward
-from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.node_names import NOBODY, Kind, NodeId
+
+_CALLS = 2
+
+
+class _Awaited(NamedTuple):
+    record: bytes
+    since_s: float
+    calls: int
+    """How many times this node has sent it inward."""
 
 
 class OwnRecords:
@@ -25,11 +36,9 @@ class OwnRecords:
         self._me = me
         self._table = table
         self._inward = inward
-        self._awaited: dict[bytes, tuple[bytes, float]] = {}
-        """By key, the latest record and since when it has been awaited. The earliest is first."""
+        self._awaited: dict[bytes, _Awaited] = {}
+        """By key, the earliest first."""
         self._to_tell: dict[bytes, None] = {}
-        self._untold: set[bytes] = set()
-        """The wait for one of these begins anew when it is sent inward."""
 
     def hide(self, record: bytes, logical_now_s: float) -> bool:
         """Enters a claim's record, unless it is a new bid, or begins an epoch and so changes a whole belt."""
@@ -48,7 +57,7 @@ class OwnRecords:
 
     def send_heartbeat(self, record: bytes, logical_now_s: float) -> None:
         """A heartbeat has seconds to spare, so even its own robot learns of it from the wave."""
-        self._await(record, logical_now_s)
+        self._await(record, 1, logical_now_s)
         self._inward.carry(record, logical_now_s)
 
     def take_floods(self, brought_s: float, logical_now_s: float) -> list[bytes]:
@@ -59,19 +68,28 @@ class OwnRecords:
             if has_parcel(record) and robot_of(record) == NOBODY:
                 floods.append(record)
             elif record != store.shown_for(key):
-                if key in self._untold:
-                    self._await(record, logical_now_s)
+                if key in self._awaited and not self._awaited[key].calls:
+                    self._await(record, 1, logical_now_s)
                 self._inward.carry(record, logical_now_s)
-            self._untold.discard(key)
-        self._to_tell, self.awaited_since_s = {}, inf
-        for key, (record, since_s) in list(self._awaited.items()):
+        self._to_tell = {}
+        for key, (record, since_s, calls) in list(self._awaited.items()):
             if since_s > brought_s:
-                self.awaited_since_s = since_s
                 break
-            floods.append(record)
             del self._awaited[key]
-            self._untold.discard(key)
+            if calls >= _CALLS or brought_s == inf:
+                floods.append(record)
+            elif record := self._still_to_come(record):
+                self._await(record, calls + 1, logical_now_s)
+                self._inward.carry(record, logical_now_s)
+        self.awaited_since_s = next(iter(self._awaited.values())).since_s if self._awaited else inf
         return floods
+
+    def _still_to_come(self, record: bytes) -> bytes:
+        store = self._table.store
+        if induct_of(record) >= Kind.INDUCT:
+            return store.held(record) if store.held(record) != store.shown_for(record) else b""
+        block = int.from_bytes(store.held(record))
+        return record if block | int.from_bytes(record) != block else b""
 
     def _names_me(self, record: bytes) -> bool:
         return len(record) > 0 and robot_of(record) == self._me
@@ -83,11 +101,10 @@ class OwnRecords:
         shown = store.shown_for(record)
         if record > store.held(record) and table.merge([record], logical_now_s):
             store.show(record, shown, logical_now_s)
-            self._await(record, logical_now_s)
-            self._untold.add(record[:KEY_BYTES])
+            self._await(record, 0, logical_now_s)
         return True
 
-    def _await(self, record: bytes, logical_now_s: float) -> None:
+    def _await(self, record: bytes, calls: int, logical_now_s: float) -> None:
         self._awaited.pop(record[:KEY_BYTES], None)
-        self._awaited[record[:KEY_BYTES]] = record, logical_now_s
+        self._awaited[record[:KEY_BYTES]] = _Awaited(record, logical_now_s, calls)
         self.awaited_since_s = min(self.awaited_since_s, logical_now_s)

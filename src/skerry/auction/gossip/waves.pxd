@@ -1,12 +1,12 @@
 cimport cython
 
 cdef double inf, _RECENT_S, _BUSY_GAIN, _CALM_SHARE, _OLDEST_S, _MOST_AGE_S, _AGE_GAIN, _INWARD_S, _INWARD_AGES
-cdef long long NO_DEPTH, NOBODY, _WAVE_WEIGHT, _PARENTS, _STRICT_TURNS, _RANKS, _TICKS_SENT, _MOST_TICKS
+cdef long long NO_DEPTH, NOBODY, _WAVE_WEIGHT, _PARENTS, _STRICT_TURNS, _RANKS, _TICKS_SENT, _MOST_LEFT_OUT
 
 @cython.final
 cdef class Waves:
     cdef readonly long long number
-    cdef readonly double tick_s, recent_until_s, period_s
+    cdef readonly double tick_s, recent_until_s, longer_s
     cdef long long _me, _weighed, _depth, _rank, _news_tick, _given_up
     cdef double _wave_s, _busy_share, _share, _late_s, _age_s, _late_periods
     cdef bint _is_busy

@@ -31,7 +31,7 @@ _RECENT_S = 0.8
 _OLDEST_S, _MOST_AGE_S, _AGE_GAIN = 5.0, 1.5, 0.3
 _INWARD_S, _INWARD_AGES = 0.35, 2.0
 """A record has this long to reach the root, and so many times what waves take to come from there."""
-_MOST_TICKS = 3
+_MOST_LEFT_OUT = 2
 _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
@@ -49,7 +49,8 @@ class Waves:
         self.tick_s = inf
         """When this node, as the root, is to begin the next wave."""
         self.recent_until_s = -inf
-        self.period_s = self._wave_s = config.wave_s
+        self.longer_s, self._wave_s = 0.0, config.wave_s
+        """How much the time between waves is longer than a tick."""
         self._me, self._weighed, self._given_up = me, 0, 0
         self._late_s = self._age_s = 0.0
         self._late_periods = config.x_period
@@ -71,8 +72,8 @@ class Waves:
         return logical_now_s < self.recent_until_s
 
     def set_lateness(self, late_s: float) -> None:
-        ticks = 1 + int(self._late_periods * late_s / self._wave_s + 0.5)
-        self._late_s, self.period_s = late_s, self._wave_s * min(ticks, _MOST_TICKS)
+        left_out = min(int(self._late_periods * late_s / self._wave_s + 0.5), _MOST_LEFT_OUT)
+        self._late_s, self.longer_s = late_s, left_out * self._wave_s
 
     def brought_s(self, logical_now_s: float) -> float:
         """The waves should by now have brought every record that was sent inward before this time."""
@@ -110,7 +111,7 @@ class Waves:
     def on_news(self, logical_now_s: float) -> None:
         """The node has learnt or written a record. Late waves bring news seldom, but for several ticks."""
         if self._rank >= 0 and (tick := self._tick_at(logical_now_s)) > self._news_tick:
-            ticks = min(float(tick - self._news_tick), self.period_s / self._wave_s)
+            ticks = min(float(tick - self._news_tick), 1 + self.longer_s / self._wave_s)
             self._share, self._news_tick = self._share_at(tick) + _BUSY_GAIN * ticks, tick
             if self.tick_s == inf and self._may_be_root(logical_now_s):
                 self.tick_s = (tick + 1) * self._wave_s
@@ -120,7 +121,7 @@ class Waves:
         tick, self.tick_s = self._tick_at(logical_now_s), inf
         if self._may_be_root(logical_now_s):
             self._follow(tick * _RANKS + self._rank, 0, logical_now_s)
-            self.tick_s = tick * self._wave_s + self.period_s
+            self.tick_s = (tick + 1) * self._wave_s + self.longer_s
 
     def _is_better(self, number: int, logical_now_s: float) -> bool:
         """Neighbours give a silent root up at different times, and must not hand its last wave back."""
@@ -152,7 +153,7 @@ class Waves:
             self._given_up = self.number
         self.number, self._depth = number, depth
         self._age_s += (min(logical_now_s - self._tick_s_of(number), _MOST_AGE_S) - self._age_s) * _AGE_GAIN
-        self.recent_until_s = logical_now_s + _RECENT_S + 2 * (self.period_s - self._wave_s + self._age_s)
+        self.recent_until_s = logical_now_s + _RECENT_S + 2 * (self.longer_s + self._age_s)
         for place in range(_PARENTS):
             self._parents[place], self._depths[place] = NOBODY, NO_DEPTH
 
