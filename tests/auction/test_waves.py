@@ -87,19 +87,27 @@ def test_a_burst_begins_no_waves() -> None:
     assert set(line.depths()) == {NO_DEPTH}
 
 
-def ticks_until_root(robots: int, *, in_rush: bool) -> int | None:
+def ticks_until_root(robots: int) -> int | None:
     waves = Waves(INDUCT, CORRIDOR, robots, GossipConfig())
     for tick in range(200):
-        waves.on_news(in_rush, 10_000 + tick / 5)
+        waves.on_news(10_000 + tick / 5)
         if waves.tick_s < inf:
             return tick
     return None
 
 
-def test_a_small_fleet_and_a_storm_have_no_waves_but_a_large_fleet_has_them_at_once() -> None:
-    assert ticks_until_root(600, in_rush=False) is None
-    assert ticks_until_root(1100, in_rush=True) is None and 15 <= ticks_until_root(1100, in_rush=False) <= 25
-    assert ticks_until_root(3300, in_rush=True) <= 5
+def test_a_small_fleet_has_no_waves_but_a_large_fleet_has_them_at_once() -> None:
+    assert ticks_until_root(600) is None and 15 <= ticks_until_root(1100) <= 25
+    assert ticks_until_root(3300) <= 5
+
+
+def test_a_fleet_that_is_in_a_rush_for_good_begins_waves_all_the_same() -> None:
+    line = Line()
+    for _ in range(140):
+        for _ in range(8):
+            line.write(WEST)
+        line.rig.run(0.05)
+    assert line.depths() == [3, 2, 2, 1, 1, 0, 1, 1, 2, 2, 3]
 
 
 def test_a_node_learns_twenty_records_a_second_in_five_steps(busy: Line) -> None:
@@ -253,9 +261,9 @@ def test_any_change_of_a_hidden_record_leaves_the_digest_that_of_what_is_held() 
 def test_parents_are_the_least_deep_neighbours_of_the_latest_wave() -> None:
     waves, now_s = Waves(0, CORRIDOR, 9, GossipConfig()), 10_000.1
     number = 50_000 << 16 & 0xFFFFFF
-    waves.on_frame(9, number - (1 << 16), 0, now_s)
+    waves.on_frame(9, number - (1 << 16), 0, now_s, now_s)
     for sender, depth in ((1, 5), (2, 4), (3, 4), (4, 6), (2, 4)):
-        waves.on_frame(sender, number, depth, now_s)
+        waves.on_frame(sender, number, depth, now_s, now_s)
     assert waves.depth(now_s) == 5 and waves.depth(now_s + 1) == NO_DEPTH
     assert [waves.parent(turn) for turn in range(6)] == [2, 3, 2, 2, 3, 1]
 
@@ -284,3 +292,87 @@ def test_between_waves_a_relay_naps_in_a_surge_but_not_in_a_mere_rush(
         busy.gossip(relay)._naps.on_news(records // 2, busy.now_s(relay), busy.now_s(relay))
         busy.work(0.1)
     assert (busy.rig.members[relay].asleep_until > began) == naps
+
+
+def sent_number(tick: int, rank: int) -> int:
+    return (tick << 16 | rank) & 0xFFFFFF
+
+
+def test_a_far_root_keeps_its_followers_until_it_falls_silent_and_its_last_wave_is_not_handed_back() -> None:
+    """A nearer root's waves are always newer. Those once won, so two roots far apart both lasted."""
+    waves = Waves(0, CORRIDOR, 9, GossipConfig())
+
+    def depth_after(tick: int, rank: int, depth: int, now_s: float) -> int:
+        waves.on_frame(1, sent_number(50_000 + tick, rank), depth, 10_000 + now_s, 10_000 + now_s)
+        return waves.depth(10_000 + now_s)
+
+    assert depth_after(5, rank=1, depth=2, now_s=1.0) == 3
+    assert depth_after(0, rank=7, depth=90, now_s=1.1) == 91 == depth_after(6, rank=1, depth=2, now_s=1.2)
+    assert depth_after(10, rank=1, depth=2, now_s=2.0) == 3 == depth_after(0, rank=7, depth=90, now_s=2.1)
+    assert depth_after(6, rank=7, depth=90, now_s=2.2) == 91
+
+
+def test_a_site_that_waves_take_over_a_second_to_cross_has_one_root() -> None:
+    rig, chain = Rig(floor=THREE_BELTS, busy_robots=0.0), [WEST, *range(100), MIDDLE]
+    places = {node: place for place, node in enumerate(chain)}
+    rig.hears = lambda a, b: abs(places[a] - places[b]) == 1
+    stations = {node: rig.station(node) for node in (WEST, MIDDLE)}
+    for robot in range(100):
+        rig.robot(robot, 90)
+    for version in range(1, 50):
+        for node, station in stations.items():
+            station._slots.is_foreign, member = lambda _: False, rig.members[node]
+            claim = Claim(node, 10, max(1, station._slots.epoch), version, eject=NOBODY)
+            station._gossip.publish(claim, station._gossip.clock.at(member.now))
+            member.wake = 0.0
+        rig.run(0.15)
+    assert [node for node, station in stations.items() if station._gossip._waves.tick_s < inf] == [MIDDLE]
+
+
+def test_a_record_that_is_lost_on_its_way_is_sent_inward_again_and_not_flooded(busy: Line) -> None:
+    while busy.now_s(MIDDLE) % 0.2 > 0.02:
+        busy.rig.run(TICK_S)
+    record, root = busy.write(WEST), busy.gossip(MIDDLE)._inward
+    busy.rig.run(0.08)
+    root._gathered.remove(record)
+    for _ in range(20):
+        busy.work(0.05)
+        if record in root._gathered:
+            break
+    assert record in root._gathered and busy.lacking(record) == LINE[1:]
+
+
+def test_a_record_that_the_root_swallows_twice_is_flooded_within_promise_3(busy: Line) -> None:
+    record, root = busy.write(WEST), busy.gossip(MIDDLE)._inward
+    for tick in range(round(1.6 / TICK_S)):
+        if tick % 5 == 0:
+            busy.write(EAST)
+        busy.rig.run(TICK_S)
+        root._gathered[:] = [one for one in root._gathered if one != record]
+    assert not busy.lacking(record)
+
+
+def test_robots_that_wait_for_their_processors_keep_their_root_and_get_fewer_waves(
+    busy: Line, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tests.auction.rig.TICK_S", tick_s := 0.002)  # or else the rig itself would be late
+
+    def waves_in_three_seconds(wait_s: float) -> int:
+        digests, ready_at = set(), dict.fromkeys(range(8), inf)
+        for tick in range(round(3 / tick_s)):
+            for robot in range(8):
+                member = busy.rig.members[robot]
+                is_wanted = member.now >= member.wake
+                ready_at[robot] = min(ready_at[robot], busy.rig.now + wait_s) if is_wanted else inf
+                member.running = not wait_s or busy.rig.now >= ready_at[robot]
+            if tick % 25 == 0:
+                busy.write(WEST)
+            busy.rig.run(tick_s)
+            digests.add(busy.gossip(EAST)._store.digest)
+        return len(digests)
+
+    waves_in_three_seconds(0.08)
+    assert 4 <= waves_in_three_seconds(0.08) <= 7
+    assert busy.depths().count(0) == 1 and NO_DEPTH not in busy.depths()
+    waves_in_three_seconds(0.0)
+    assert waves_in_three_seconds(0.0) >= 14

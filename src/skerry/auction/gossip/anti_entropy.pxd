@@ -7,7 +7,7 @@ from skerry.model.flat cimport Dice, FlatTable
 
 cdef double inf, _UNHEARD_S, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
 cdef long long BUSY, QUIET, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
-cdef double _PUSH_AFTER_S
+cdef double _PUSH_AFTER_S, _LATE_HOPS_A_QUESTION, _LATE_HOPS_LATELY
 cdef Py_ssize_t _CHANGES_KEPT, _PUSHERS, _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
 @cython.final
@@ -21,7 +21,7 @@ cdef class AntiEntropy:
     cdef Naps _naps
     cdef Py_ssize_t _latest
     cdef readonly list _changed_keys
-    cdef double _pushed_s, _late_rests
+    cdef double _pushed_s
     cdef long long[4] _senders
     cdef double[4] _heard_s
     cdef long long[128] _digests
@@ -30,7 +30,7 @@ cdef class AntiEntropy:
     cpdef on_change(self, long long former_digest, list keys, double logical_now_s)
     cpdef list missed_by(self, long long sender, long long digest, double sent_s)
     cpdef compare(self, long long sender, long long digest, long long flags, double sent_s, bint to_me, bint in_waves=*)
-    cdef bint _is_recent(self, long long digest)
+    cdef bint _is_behind(self, long long digest)
     cpdef tuple question(self, Py_ssize_t room_bytes, double logical_now_s)
     cpdef bytes summary(self, Py_ssize_t room_bytes)
     cdef Py_ssize_t _choose(self, double logical_now_s)

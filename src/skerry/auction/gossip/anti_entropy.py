@@ -17,7 +17,8 @@ is heard at all, the air is jammed, and questions would keep it so. The node the
 difference again.
 
 Between two waves a group's records don't change. A neighbour that has missed a wave therefore shows a digest
-that this node has lately had, and needs no summary. The node *pushes* what has changed since.
+that this node has lately had, and needs no summary. The node *pushes* what has changed since, and
+leaves it to that neighbour to ask if the push is lost.
 """
 
 from math import inf
@@ -45,6 +46,8 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
+_LATE_HOPS_A_QUESTION = _LATE_HOPS_LATELY = 10.0
+"""The rest after a question, and what counts as lately, grow by so many times the lateness of a hop."""
 _CHANGES_KEPT = 4
 _PUSH_AFTER_S = 0.01
 """A change that is younger than this may still be on its way."""
@@ -73,7 +76,6 @@ class AntiEntropy:
         self._latest = 0
         self._changed_keys: list[list[bytes]] = [[]] * _CHANGES_KEPT
         self._pushed_s = 0.0
-        self._late_rests = config.x_ask
         self._rested_s = 0.0
 
     def on_change(self, former_digest: int, keys: list[bytes], logical_now_s: float) -> None:
@@ -94,10 +96,12 @@ class AntiEntropy:
                 break
         return keys
 
-    def compare(self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool, in_waves: bool = False) -> None:
+    def compare(
+        self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool, in_waves: bool = False
+    ) -> None:
         self._note_sender(sender, sent_s)
         differences = self.differences
-        if self._was_held(digest, sent_s) or (in_waves and self._is_recent(digest)):
+        if self._was_held(digest, sent_s) or (in_waves and self._is_behind(digest)):
             differences.discard(sender)
             return
         row = differences.find(sender)
@@ -180,7 +184,7 @@ class AntiEntropy:
         earliest_s = inf
         for place in range(_FEW_SENDERS + 1):
             earliest_s = min(earliest_s, self._heard_s[place])
-        return earliest_s <= logical_now_s - _LATELY_S - 10 * self._naps.late_s
+        return earliest_s <= logical_now_s - _LATELY_S - _LATE_HOPS_LATELY * self._naps.late_s
 
     def _last_heard_s(self) -> float:
         latest_s = -inf
@@ -188,7 +192,7 @@ class AntiEntropy:
             latest_s = max(latest_s, self._heard_s[place])
         return latest_s
 
-    def _is_recent(self, digest: int) -> bool:
+    def _is_behind(self, digest: int) -> bool:
         for age in range(_CHANGES_KEPT):
             if self._digests[(self._latest - age) & (_DIGESTS_REMEMBERED - 1)] == digest:
                 return True
@@ -221,4 +225,4 @@ class AntiEntropy:
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
             self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s
-        self._rested_s = max(self._rested_s, logical_now_s + self._late_rests * self._naps.late_s)
+        self._rested_s = max(self._rested_s, logical_now_s + _LATE_HOPS_A_QUESTION * self._naps.late_s)

@@ -41,18 +41,5 @@ class GossipConfig:
     airtime_share: float = 0.75
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""
-    x_period: float = 20.0
-    x_gap0: float = 0.02
-    x_gap: float = 3.0
-    x_most: float = 0.1
-    x_burst: float = 10.0
-    x_ask: float = 10.0
-    x_early: float = 0.25
-    x_early_late: float = 30.0
-    x_bcn: float = 10.0
-    x_rt: float = 5.0
-    x_a: float = 0.0
-    x_b: float = 0.0
-    x_c: float = 15.0
     advert_copies: int = 3
     """An advert that has been heard again this many times is not passed on, except beside a weak link."""

@@ -6,8 +6,8 @@ records are not merged on the way, so the digests along the path stay equal to t
 own call, which the node overhears, is its acknowledgement. A parent that has no call to make for them, such
 as the root, acknowledges them by a call that names itself.
 
-In the end a node *releases* the records, which means that it merges and floods them. The root does so at its
-next tick. Any other node does so at once if no parent answers, or if its parent hands the records back.
+In the end a node *releases* the records, which means that it merges and floods them. The root does so with
+its next wave. Any other node does so at once if no parent answers, or if its parent hands the records back.
 """
 
 from math import inf
@@ -84,7 +84,7 @@ class Inward:
         self._take_wave()
         self._parent = self._waves.parent(self._tries // _TRIES_A_PARENT)
         self._tries += 1
-        self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s * max(1, self._tries - 7)
+        self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s
         return self._parent, self.waiting[:most]
 
     def release(self) -> list[bytes]:

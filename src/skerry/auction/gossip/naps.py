@@ -9,6 +9,10 @@ while it saves tasks, which no nap would help.
 
 A burst or a merge comes as a *surge* of hundreds of records a second. It is soon over, and each step is then
 worth its cost, so naps are half as long.
+
+Whatever frames bring, the steps that gossip causes have an *allowance*: 50 a second on a prompt fleet, and
+down to 10 on a late one. A node that has used it up naps, and then reads all that has come in one step. So
+any number of floods cost no more than that. Calls are exempt, since each wakes only one node.
 """
 
 from random import Random
@@ -30,6 +34,9 @@ _FRESH_S = 0.5
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
 _MOST_ROUND_TRIP_S = 0.12
+_LATE_HOPS_A_ROUND_TRIP, _LATE_HOPS_A_GAP = 5.0, 3.0
+_PROMPT_GAP_S, _LONGEST_GAP_S, _SAVED_UP_S = 0.02, 0.1, 1.0
+"""The allowance grows by one step in each gap, and so much of it can be saved up."""
 
 
 class Naps:
@@ -39,7 +46,7 @@ class Naps:
         self.late_s = 0.0
         """How long a frame waits for the robots here."""
         self._spent_s = 0.0
-        self._config = config
+        """The logical time up to which the allowance of steps is used."""
         self._is_station = is_station
         self.until_s = 0.0
         """The end of the latest nap."""
@@ -47,7 +54,8 @@ class Naps:
         self._nap_s, self._rush_records = config.nap_s, config.rush_records
         self._quiet_naps, self._late_naps = config.quiet_naps, config.late_naps
         self._dice = Dice(random)
-        self._delay_s = self._lateness_s = 0.0
+        self._delay_s = self._lateness_s = self._lately_s = 0.0
+        """The first two are means over the last few frames, and the third over the last moments."""
         self._calm_delay_s = _FAST_RADIO_S
         self._news_s = 0.0
         self._recent_news = 0.0
@@ -55,6 +63,7 @@ class Naps:
 
     def on_news(self, records: int, sent_s: float, logical_now_s: float) -> None:
         """A frame has brought new records. Its delay does not count the nap that the node chose to take."""
+        weight = min((logical_now_s - self._news_s) / _FRESH_S, 1.0)
         self._recent_news, self._news_s = self._recent_news_at(logical_now_s) + records, logical_now_s
         delay_s = logical_now_s - max(sent_s, min(self.until_s, logical_now_s))
         self._delay_s += (delay_s - self._delay_s) * _DELAY_GAIN
@@ -62,17 +71,19 @@ class Naps:
             calm_s = self._calm_delay_s + (self._delay_s - self._calm_delay_s) * _CALM_DELAY_GAIN
             self._calm_delay_s = min(_SLOW_RADIO_S, max(_FAST_RADIO_S, calm_s))
         self._lateness_s = max(0.0, self._delay_s - self._calm_delay_s - _TOLERANCE_S)
+        self._lately_s += (delay_s - self._calm_delay_s - _TOLERANCE_S - self._lately_s) * weight
         round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
         self._measured_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
         self.set_lateness(self.late_s)
 
     def set_lateness(self, late_s: float) -> None:
-        self.late_s, self.round_trip_s = late_s, max(self._measured_s, self._config.x_rt * late_s)
+        self.late_s, self.round_trip_s = late_s, max(self._measured_s, _LATE_HOPS_A_ROUND_TRIP * late_s)
 
-    def charge(self, logical_now_s: float) -> float:
-        c = self._config
-        gap_s = c.x_gap0 if self._is_station else min(c.x_most, c.x_gap0 + c.x_gap * self.late_s)
-        self._spent_s = max(self._spent_s, logical_now_s - max(0.5, c.x_burst * gap_s)) + gap_s
+    def charge_step(self, logical_now_s: float) -> float:
+        """Takes this step from the node's allowance. Returns how long to nap if that is used up, or 0."""
+        late_s = 0.0 if self._is_station else self.late_s
+        gap_s = min(_PROMPT_GAP_S + _LATE_HOPS_A_GAP * late_s, _LONGEST_GAP_S)
+        self._spent_s = max(self._spent_s, logical_now_s - _SAVED_UP_S) + gap_s
         if self._spent_s <= max(logical_now_s, self.until_s):
             return 0.0
         nap_s = (self._spent_s - logical_now_s) * (0.75 + self._dice.roll() / 2)
@@ -81,7 +92,7 @@ class Naps:
 
     def frames_late_s(self, logical_now_s: float) -> float:
         """How long the frames that brought this node news have lately waited."""
-        return self._lateness_s if logical_now_s < self._news_s + _FRESH_S else 0.0
+        return self._lately_s if logical_now_s < self._news_s + _FRESH_S else 0.0
 
     def in_rush(self, logical_now_s: float) -> bool:
         least = self._rush_records

@@ -27,11 +27,14 @@ from skerry.model.flat import filled
 from skerry.model.node_names import NOBODY, NodeId
 
 _RECENT_S = 0.8
-"""A wave shows the way for so long after it has come, and for longer on a late fleet."""
-_OLDEST_S, _MOST_AGE_S, _AGE_GAIN = 5.0, 1.5, 0.3
+"""A wave shows the way for so long after it has come, and for longer if waves are slow or seldom."""
+_OLDEST_S = 5.0
+"""No node turns to a root whose latest wave is older."""
+_MOST_AGE_S, _AGE_GAIN = 1.5, 0.3
 _INWARD_S, _INWARD_AGES = 0.35, 2.0
 """A record has this long to reach the root, and so many times what waves take to come from there."""
-_MOST_LEFT_OUT = 2
+_LATE_FOR_A_TICK_S, _MOST_LEFT_OUT = 0.01, 2
+"""The root leaves out one tick between waves for each such lateness of a hop."""
 _WAVE_WEIGHT = 2
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
@@ -53,7 +56,7 @@ class Waves:
         """How much the time between waves is longer than a tick."""
         self._me, self._weighed, self._given_up = me, 0, 0
         self._late_s = self._age_s = 0.0
-        self._late_periods = config.x_period
+        """The second is how long waves have lately taken to come here."""
         self._busy_share = config.busy_robots / max(1, robots)
         self._depth = NO_DEPTH
         self._parents, self._depths = filled(_PARENTS, NOBODY), filled(_PARENTS, NO_DEPTH)
@@ -72,14 +75,18 @@ class Waves:
         return logical_now_s < self.recent_until_s
 
     def set_lateness(self, late_s: float) -> None:
-        left_out = min(int(self._late_periods * late_s / self._wave_s + 0.5), _MOST_LEFT_OUT)
+        left_out = min(int(late_s / _LATE_FOR_A_TICK_S + 0.5), _MOST_LEFT_OUT)
         self._late_s, self.longer_s = late_s, left_out * self._wave_s
 
     def brought_s(self, logical_now_s: float) -> float:
         """The waves should by now have brought every record that was sent inward before this time."""
         if not self.are_on(logical_now_s):
             return inf
-        return self._tick_s_of(self.number) - _INWARD_S - _INWARD_AGES * max(self._age_s, self._depth * self._late_s)
+        return (
+            self._tick_s_of(self.number)
+            - _INWARD_S
+            - _INWARD_AGES * max(self._age_s, self._depth * self._late_s)
+        )
 
     def parent(self, turn: int) -> NodeId:
         """They take turns, the best first. In later turns, neighbours at the node's own depth count too."""
@@ -101,12 +108,16 @@ class Waves:
             self._depth = min(self._depth, depth + 1)
             self._note_parent(sender, depth)
 
-    def weight_of(self, records: int) -> int:
-        """How much a frame's new records add to a rush. The first batch of each wave counts for little."""
-        if records <= _WAVE_WEIGHT or self._weighed == self.number:
+    def on_records(self, records: int, logical_now_s: float) -> int:
+        """Says how much a frame's new records add to a rush. The first batch of each wave counts for little.
+        Only that shows the wave's age, since a wave without news travels slowly, in beacons."""
+        if self._weighed == self.number:
             return records
         self._weighed = self.number
-        return _WAVE_WEIGHT
+        if self.are_on(logical_now_s):
+            age_s = min(logical_now_s - self._tick_s_of(self.number), _MOST_AGE_S)
+            self._age_s += (age_s - self._age_s) * _AGE_GAIN
+        return min(records, _WAVE_WEIGHT)
 
     def on_news(self, logical_now_s: float) -> None:
         """The node has learnt or written a record. Late waves bring news seldom, but for several ticks."""
@@ -152,7 +163,6 @@ class Waves:
         if number % _RANKS < self.number % _RANKS:
             self._given_up = self.number
         self.number, self._depth = number, depth
-        self._age_s += (min(logical_now_s - self._tick_s_of(number), _MOST_AGE_S) - self._age_s) * _AGE_GAIN
         self.recent_until_s = logical_now_s + _RECENT_S + 2 * (self.longer_s + self._age_s)
         for place in range(_PARENTS):
             self._parents[place], self._depths[place] = NOBODY, NO_DEPTH

@@ -2,44 +2,51 @@
 
 from collections import Counter
 from math import inf
+from random import Random
 
 import pytest
 
-from skerry.auction.gossip.strain import Strain
+from skerry.auction.gossip.alarms import Alarms
+from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.naps import Naps
 from tests.auction.rig import INDUCT, TICK_S, Rig
 
 
-def ring(strain: Strain, now: float, lateness_s: list[float], gap_s: float = 0.25) -> float:
+def ring(alarms: Alarms, now: float, lateness_s: list[float], gap_s: float = 0.25) -> float:
     for late_s in lateness_s:
-        strain.alarm_at = now + gap_s
-        strain.on_step(now := now + gap_s + late_s)
+        alarms.due_at = now + gap_s
+        alarms.on_step(now := now + gap_s + late_s)
     return now
 
 
-def test_a_pause_causes_no_strain() -> None:
-    strain, now = Strain(), 0.0
+def test_a_pause_is_no_lateness() -> None:
+    alarms, now = Alarms(), 0.0
     for _ in range(3):
-        now = ring(strain, now, [0.001] * 20 + [15.0])
-        assert strain.late_s == 0
+        now = ring(alarms, now, [0.001] * 20 + [15.0])
+        assert alarms.late_s < 0.002
 
 
-def test_a_burst_that_makes_alarms_late_for_a_second_and_a_half_is_not_slowed() -> None:
-    strain = Strain()
-    now = ring(strain, 0.0, [0.001] * 20)
-    for _ in range(10):
-        now = ring(strain, now, [0.1], gap_s=0.05)
-        assert strain.late_s == 0
-    ring(strain, now, [0.1] * 10, gap_s=0.05)
-    assert strain.late_s > 0.03
-
-
-def test_strain_lasts_as_long_as_alarms_are_late_though_each_is_followed_by_a_prompt_one() -> None:
-    strain, now = Strain(), 0.0
+def test_lateness_lasts_as_long_as_alarms_are_late_though_each_is_followed_by_a_prompt_one() -> None:
+    alarms, now = Alarms(), 0.0
     for _ in range(20):
-        now = ring(strain, ring(strain, now, [0.5]), [0.0], gap_s=0.001)
-    assert strain.late_s > 0.15
-    ring(strain, now, [0.0] * 60)
-    assert strain.late_s == 0
+        now = ring(alarms, ring(alarms, now, [0.5]), [0.0], gap_s=0.001)
+    assert alarms.late_s > 0.15
+    ring(alarms, now, [0.0] * 6)
+    assert alarms.late_s < 0.001
+
+
+def steps_in(seconds: float, late_s: float) -> int:
+    """Of a node to which a frame with another digest comes every 4 ms."""
+    naps, now, steps = Naps(GossipConfig(), Random(1)), 100.0, 0
+    naps.set_lateness(late_s)
+    while now < 100 + seconds:
+        now, steps = now + max(0.004, naps.charge_step(now)), steps + 1
+    return steps
+
+
+def test_steps_are_bounded_and_the_more_tightly_the_later_the_fleet_but_a_short_burst_is_not_slowed() -> None:
+    assert steps_in(0.2, 0.0) >= 50
+    assert steps_in(10, 0.0) <= 555 and steps_in(10, 0.01) <= 225 and 100 <= steps_in(10, 0.5) <= 115
 
 
 @pytest.mark.parametrize("station_asks", [False, True])
@@ -89,7 +96,7 @@ def lateness_at_a_prompt_station(level: int, waits_s: list[float]) -> list[float
 
 def test_a_prompt_station_soon_knows_that_the_robots_are_late_and_that_they_no_longer_are() -> None:
     before, during, after = lateness_at_a_prompt_station(2, [0.0, 0.1, 0.0])
-    assert during > 2.0 and after <= before < 0.3  # the rig steps only every 10 ms
+    assert during > 2.0 and max(before, after) < 0.3  # the rig steps only every 10 ms
 
 
 def test_no_hello_has_a_mark_at_level_1() -> None:
