@@ -18,7 +18,7 @@ from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import Quorums
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.intervals import Span, gaps
-from skerry_testbed.history.events import Refuse, Submit
+from skerry_testbed.history.events import Handover, Refuse, Submit
 
 PATIENCE_S = 30.0
 """How long the client repeats a request."""
@@ -111,7 +111,7 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
         came = parcel.admit.t - PATIENCE_S if parcel.admit else math.inf
     ends = [event.t for event in (parcel.divert, *parcel.outcomes) if event]
     if parcel.handover and not parcel.agreed:
-        ends.append(parcel.handover.t)
+        ends.append(_end_of_its_lift(evidence, parcel.handover))
     elif parcel.handover and parcel.settled and parcel.settled.t >= parcel.handover.t:
         ends.append(_known_to_have_left(evidence, parcel, parcel.settled.t))
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
@@ -121,6 +121,16 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
             return came, parcel.refuse.t if troubled else came
         ends.append(parcel.refuse.t + PATIENCE_S)
     return came - evidence.clock_error_s, min(ends, default=math.inf) + _BOOKING_S + evidence.clock_error_s
+
+
+def _end_of_its_lift(evidence: Evidence, handover: Handover) -> float:
+    """A pick that was ordered for another parcel ends when that loading is settled."""
+    for other in evidence.parcels.values():
+        if other.settled and any(
+            (one.robot, one.t) == (handover.robot, handover.t) for one in other.mispicks
+        ):
+            return max(handover.t, other.settled.t)
+    return handover.t
 
 
 def _known_to_have_left(evidence: Evidence, parcel: Parcel, settled: float) -> float:
