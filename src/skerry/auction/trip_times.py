@@ -6,9 +6,8 @@ from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Stay
 
-from skerry.x import X
 _FIRST_INDUCT = int(Kind.INDUCT)
-_TURNING_ROUND_S = X.get('turn', 5.0)
+_TURNING_ROUND_S = 5.0
 _FURTHER_SHARE = 0.5
 """A further parcel lengthens a tour by about this share of the drive that it would need by itself."""
 

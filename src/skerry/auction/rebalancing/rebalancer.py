@@ -13,7 +13,6 @@ Where stations give advice (`adviser`), it mostly follows that, and seldom looks
 """
 
 import math
-from skerry.x import X
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -42,7 +41,7 @@ _CLEAR_FOR_S = 15.0
 """A robot that is farther from a dock than this is in nobody's way yet."""
 _CLEAR_AT_MOST_S = 90.0
 """No line is kept clear for a parcel that has waited this long, since no capable robot may be working."""
-_IN_LINE_S = X.get('inline', 7.0)
+_IN_LINE_S = 7.0
 """A bay keeps its pace only if each robot is in its line this long before its turn."""
 
 
@@ -227,8 +226,6 @@ class Rebalancer:
                 config.dwell_s,
             )
         for charger in self._beside.get(induct, ()):
-            if 'near' in X and charger != target and trips.cost_s(induct) > X['near']:
-                continue
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):
                 there_s, plug_s = charging.drive_s(charger), charging.plug_s(charger, logical_now_s)
                 drive_s = there_s + self._view.return_s(charger, trips.speed_m_s)
