@@ -16,16 +16,16 @@ from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, Row
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Belt, Label, NodeContext, Sight, Transfer
+from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext, Sight, Transfer, next_poll_s
 
 _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
 _DOUBLINGS_MAX = 6
 _SHOW_S = 4.0  # for the belt, once the carrier is committed
-_CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
+_CONFIRM_S = 1.0  # for a prompt vehicle, after that; twice that after a call-off
 _SENSOR_LAG_S = 10.0
 _MAY_YET_PASS = (Sight.UNREAD, Sight.WAITING, Sight.UNPASSED)
 _NEWS_S = 5.0  # after a cut, for the drains that the station has missed to reach it
-_LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
+_LONGEST_POLL_S = 1.0  # a longer gap was a pause, unless the station meant to sleep for so long
 
 
 class Loadings:
@@ -132,7 +132,19 @@ class Loadings:
 
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
-        gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
+        gap_s = min(now - loading.asked_at, max(loading.due - loading.asked_at, _LONGEST_POLL_S))
+        loading.asked_at = now
+        self._advance(loading, gap_s, now, is_excused=is_excused)
+        if (due := self._belt.quiet_until(loading.task)) > now:
+            loading.polled_since = inf
+        else:
+            loading.polled_since = min(loading.polled_since, now)
+            due = now + next_poll_s(now - loading.polled_since)
+        if loading.stage is Stage.HELD:
+            due = min(due, loading.call_off_at if loading.call_off_at > now else now + TRANSFER_POLL_S)
+        loading.due = due
+
+    def _advance(self, loading: Loading, gap_s: float, now: float, *, is_excused: bool) -> None:
         if (row := self._ledger.rows.get(loading.task)) and row.picked and row.needs_a_sensor:
             loading.unread_s += gap_s
             self.on_change(row)
@@ -142,6 +154,10 @@ class Loadings:
         if loading.waits_for_ledger:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
+            return
+        if loading.stage is Stage.LIFTING and self._belt.lift_goes_well(loading.task):
+            self._count_doubt(loading, gap_s, is_put_off=is_excused)
+            self._allow_for_a_late_lift(loading, is_seen_waiting=False)
             return
         result = self._ask_belt(loading) if loading.stage is Stage.LIFTING else Transfer.IN_DOUBT
         loading.is_put_off = result is Transfer.PUT_OFF
@@ -157,16 +173,16 @@ class Loadings:
         else:
             is_unread = loading.stage is Stage.LIFTING and self._belt.sight(loading.task) is Sight.UNREAD
             self._count_doubt(loading, gap_s, is_put_off=is_excused or is_unread or loading.is_put_off)
-            self._allow_for_a_late_lift(loading)
+            self._allow_for_a_late_lift(loading, is_seen_waiting=self._belt.still_has(loading.task))
 
     def _may_withdraw(self, loading: Loading) -> bool:
         ledger, row = self._ledger, self._ledger.rows.get(loading.task)
         is_untouched = row is not None and row.open and not (row.void or row.permits or row.rejected)
         return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
 
-    def _allow_for_a_late_lift(self, loading: Loading) -> None:
+    def _allow_for_a_late_lift(self, loading: Loading, *, is_seen_waiting: bool) -> None:
         """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
-        if self._belt.still_has(loading.task):
+        if is_seen_waiting:
             loading.was_seen_waiting = True
         elif loading.was_seen_waiting and not loading.has_waited_anew:
             loading.waited_s, loading.has_waited_anew = 0.0, True
@@ -253,7 +269,8 @@ class Loadings:
             loading.call_off_at = loading.committed_at + _SHOW_S
             return False
         loading.shown_at = min(loading.shown_at, now)
-        loading.call_off_at = loading.shown_at + _CONFIRM_S * (2 if row.call_offs else 1)
+        confirm_s = _CONFIRM_S * (2 if row.call_offs else 1)
+        loading.call_off_at = loading.shown_at + confirm_s + self._belt.lateness_s()
         if not self._belt.confirm(loading.task):
             self._berths.on_silent(loading.robot, now)
             return False
