@@ -48,6 +48,6 @@ def test_it_drives_straight_into_a_berth_only_if_it_is_the_first(ahead):
 
 @pytest.mark.parametrize(("ahead", "leaves"), [(3, False), (10, True), (None, True)])
 def test_a_hold_up_before_the_bay_is_taken_for_a_jam_only_if_the_bay_may_have_no_room(ahead, leaves):
-    fleet, _, _ = fleet_with(lambda *_: [(7, 4), (9, 4), (8, 3), (8, 5)], (8, 4), ahead)
+    fleet, _, _ = fleet_with(lambda *_: [(19, 9), (21, 9), (20, 8), (20, 10)], (20, 9), ahead)
     assert fleet.run(16, lambda: "robot_left_a_jam" in fleet.counted) == leaves
     assert fleet.run(14, lambda: "robot_left_a_jam" in fleet.counted)
