@@ -103,7 +103,7 @@ class InductProcess:
             feeds = [Feed(dock, station.on_dock), Feed(wire, station.on_wire)]
             if belt_news:
                 feeds.append(Feed(belt_news, station.on_belt))
-            backend.runner.start(station, radio, feeds)
+            backend.runner.start(station, radio, feeds, station.follow_up)
             backend.runner.every(PROBE_S, disk.probe)
             backend.runner.every(COUNT_EVERY_S, self.app.state.operations_metrics.count_outcomes)
             await warm_up(self.app)
@@ -114,5 +114,5 @@ class InductProcess:
                 await asyncio.sleep(_LAST_ANSWERS_S)
                 raise
 
-        asyncio.run(main())
+        backend.runner.run(main())
         raise RunFailed("the station's HTTP server stopped")
