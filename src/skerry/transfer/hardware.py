@@ -171,7 +171,7 @@ class Sensed(Struct, frozen=True):
 _UNSENSED = Sensed()
 
 
-class Pose(Struct, frozen=True):
+class Pose(Struct, frozen=True, omit_defaults=True):
     cell: Cell
     done: bool  # the aim is reached, and it stands still
     halted: bool = False

@@ -7,6 +7,7 @@ It knows nothing of the interlock. It pursues the aim that it was last given, un
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,6 +20,8 @@ from skerry.transfer.hardware import Aim, Lift, Pose, Sensed
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.picks import mishaps_of
+
+_barcode_of = lru_cache(maxsize=1 << 14)(barcode_of)  # each carrier's is asked for once a second
 
 
 class Sensors(NamedTuple):
@@ -35,7 +38,7 @@ class Sensors(NamedTuple):
         """Of a load position that has this parcel."""
         if not (self.load and parcel):
             return Sensed(False if self.load else None)
-        return Sensed(True, barcode_of(parcel.task) if self.load_name else "", parcel if self.label else None)
+        return Sensed(True, _barcode_of(parcel.task) if self.load_name else "", parcel if self.label else None)
 
     @property
     def see_a_parcel_wait(self) -> bool:
