@@ -38,7 +38,9 @@ class Sensors(NamedTuple):
         """Of a load position that has this parcel."""
         if not (self.load and parcel):
             return Sensed(False if self.load else None)
-        return Sensed(True, _barcode_of(parcel.task) if self.load_name else "", parcel if self.label else None)
+        return Sensed(
+            True, _barcode_of(parcel.task) if self.load_name else "", parcel if self.label else None
+        )
 
     @property
     def see_a_parcel_wait(self) -> bool:

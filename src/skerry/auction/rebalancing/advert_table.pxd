@@ -8,15 +8,15 @@ cdef double _INTENT_LASTS_S, _CHARGER_INTENT_LASTS_S, _SILENT_DOCK_LASTS_S, _TAK
 cdef double ADVICE_LASTS_S, RENEWED_WITHIN_S, SLIP_S, TENTHS, ETA_STEPS, UNHEARD_PERIODS
 cdef long long BID, HALTED, RECHARGING, FIRST_CHARGER, NOBODY, _FIRST_INDUCT, _FIRST_EJECT, _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES
 cdef Py_ssize_t _HEAD_BYTES, _MOVE_BYTES, _MOST_ADVICE_BYTES
-cdef Py_ssize_t _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT
+cdef Py_ssize_t _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _PLACE_AT, _WITHDRAWN_AT
 cdef Py_ssize_t _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT, _CHAINS
 
 @cython.final
 @cython.freelist(64)
 cdef class Arrival:
-    cdef readonly long long robot
+    cdef readonly long long robot, place
     cdef readonly double stamp_s, arrival_s
-    cdef readonly bint halted, recharging
+    cdef readonly bint halted, recharging, is_bidding
 
     cpdef double remaining_s(self, double logical_now_s)
 

@@ -48,7 +48,7 @@ _FIRST_INDUCT, _FIRST_EJECT = int(Kind.INDUCT), int(Kind.EJECT)
 
 _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES = INTENT.size, DEMAND.size, UNUSABLE.size
 _HEAD_BYTES, _MOVE_BYTES, _MOST_ADVICE_BYTES = HEAD.size, MOVE.size, HEAD.size + MOST_MOVES * MOVE.size
-_STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT = 2, 6, 8, 10, 6
+_STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _PLACE_AT, _WITHDRAWN_AT = 2, 6, 8, 10, 14, 6
 
 # An intent's row. `_NEXT` is the row of the next intent in a chain of those for a few targets.
 _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT = range(1, 6)
@@ -58,9 +58,10 @@ _CHAINS = 251
 class Arrival:
     """The part of a `RobotIntent` that a robot reads when it weighs a place. It costs far less to make."""
 
-    def __init__(self, robot: NodeId, stamp_s: float, arrival_s: float, flags: int) -> None:
+    def __init__(self, robot: NodeId, stamp_s: float, arrival_s: float, flags: int, place: int) -> None:
         self.robot, self.stamp_s, self.arrival_s = robot, stamp_s, arrival_s
         self.halted, self.recharging = flags & HALTED > 0, flags & RECHARGING > 0
+        self.is_bidding, self.place = flags >= BID, place
 
     def remaining_s(self, logical_now_s: float) -> float:
         return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
@@ -129,7 +130,8 @@ class AdvertTable(AdvertStore):
         while row:
             if held.ints[row + _TARGET] == target:
                 stamp_s, arrival_s = held.floats[row + _STAMP_S], held.floats[row + _ARRIVAL_S]
-                arrivals.append(Arrival(held.ints[row], stamp_s, arrival_s, held.ints[row + _FLAGS]))
+                flags, place = held.ints[row + _FLAGS], self.packed(row)[_PLACE_AT]
+                arrivals.append(Arrival(held.ints[row], stamp_s, arrival_s, flags, place))
             row = held.ints[row + _NEXT]
         return arrivals
 
