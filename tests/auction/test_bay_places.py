@@ -20,7 +20,7 @@ def places_of(heard=(), unheard=(), *, renewing=False, arrives_in_s=0.0) -> BayP
         if renewing:
             leases.bidder = robot
         leases.block(NOW_S, False)
-    adverts = SimpleNamespace(leases=leases, inbound=lambda induct: intents)
+    adverts = SimpleNamespace(leases=leases, arrivals=lambda induct: intents.values())
     return BayPlaces(ME, adverts, BELT, lambda robot: robot < len(heard))
 
 

@@ -236,14 +236,14 @@ def test_what_lanes_add_to_a_solid_robots_drive_is_added_to_its_other_drives_wit
 def test_the_arrivals_at_a_place_say_what_its_intents_say() -> None:
     adverts = near_both()
     for robot in range(8):
-        flags = {"halted": robot & 1 > 0, "recharging": robot & 2 > 0, "place": robot}
+        flags = {"halted": robot & 1 > 0, "recharging": robot & 2 > 0, "place": robot, "bids": 3 - robot % 4}
         intent = RobotIntent(
             robot, NOW_S - robot, OTHER_INDUCT if robot & 4 else INDUCT, NOW_S + 7.25, **flags
         )
         adverts.merge(intent.pack(), NOW_S)
     arrivals, intents = (
         [
-            (one.robot, one.stamp_s, one.halted, one.recharging, one.place, one.remaining_s(NOW_S))
+            (one.robot, one.stamp_s, one.halted, one.recharging, one.bids, one.place, one.remaining_s(NOW_S))
             for one in some
         ]
         for some in (adverts.arrivals(INDUCT), adverts.inbound(INDUCT).values())

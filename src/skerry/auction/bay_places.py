@@ -22,7 +22,7 @@ class BayPlaces:
         others = [
             one
             for one in adverts.arrivals(induct)
-            if one.robot != me and (one.place or (one.is_bidding and one.remaining_s(now_s) < SLIP_S))
+            if one.robot != me and (one.place or (one.bids and one.remaining_s(now_s) < SLIP_S))
         ]
         self._taken = [one.place for one in others if one.place]
         self._living: set[int] = set()

@@ -14,9 +14,9 @@ cdef Py_ssize_t _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT, _CHAINS
 @cython.final
 @cython.freelist(64)
 cdef class Arrival:
-    cdef readonly long long robot, place
+    cdef readonly long long robot, bids, place
     cdef readonly double stamp_s, arrival_s
-    cdef readonly bint halted, recharging, is_bidding
+    cdef readonly bint halted, recharging
 
     cpdef double remaining_s(self, double logical_now_s)
 

@@ -61,7 +61,7 @@ class Arrival:
     def __init__(self, robot: NodeId, stamp_s: float, arrival_s: float, flags: int, place: int) -> None:
         self.robot, self.stamp_s, self.arrival_s = robot, stamp_s, arrival_s
         self.halted, self.recharging = flags & HALTED > 0, flags & RECHARGING > 0
-        self.is_bidding, self.place = flags >= BID, place
+        self.bids, self.place = flags // BID, place
 
     def remaining_s(self, logical_now_s: float) -> float:
         return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
