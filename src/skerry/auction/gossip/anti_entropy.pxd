@@ -20,6 +20,7 @@ cdef class AntiEntropy:
     cdef Neighbours _neighbours
     cdef Naps _naps
     cdef Py_ssize_t _latest
+    cdef long long _behind
     cdef readonly list _changed_keys
     cdef double _pushed_s
     cdef long long[4] _senders
@@ -37,6 +38,7 @@ cdef class AntiEntropy:
     cdef _put_off_strong_links(self, long long peer, double logical_now_s)
     cdef _note_sender(self, long long sender, double sent_s)
     cdef bint hears_few(self, double logical_now_s)
+    cdef bint has_heard_few_since(self, double since_s)
     cdef double _last_heard_s(self)
     cdef bint _was_held(self, long long digest, double sent_s)
     cdef _pace(self, Py_ssize_t row, Py_ssize_t summary_bytes, double logical_now_s)

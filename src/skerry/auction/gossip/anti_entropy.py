@@ -75,7 +75,8 @@ class AntiEntropy:
         """A ring of this node's recent digests, and when each was superseded."""
         self._latest = 0
         self._changed_keys: list[list[bytes]] = [[]] * _CHANGES_KEPT
-        self._pushed_s = 0.0
+        self._pushed_s, self._behind = 0.0, -1
+        """The second is the last neighbour that had missed a change, with its digest."""
         self._rested_s = 0.0
 
     def on_change(self, former_digest: int, keys: list[bytes], logical_now_s: float) -> None:
@@ -90,7 +91,8 @@ class AntiEntropy:
             place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
             if self._digests[place] == digest and self._held_until_s[place] < sent_s - _PUSH_AFTER_S:
                 self._pushed_s, neighbours = sent_s, self._neighbours
-                if neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS:
+                is_again, self._behind = self._behind == sender << 32 | digest, sender << 32 | digest
+                if is_again or neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS:
                     for later in range(age + 1):
                         keys += self._changed_keys[(place + later) % _CHANGES_KEPT]
                 break
@@ -181,10 +183,13 @@ class AntiEntropy:
         self._senders[0], self._heard_s[0] = sender, sent_s
 
     def hears_few(self, logical_now_s: float) -> bool:
+        return self.has_heard_few_since(logical_now_s - _LATELY_S - _LATE_HOPS_LATELY * self._naps.late_s)
+
+    def has_heard_few_since(self, since_s: float) -> bool:
         earliest_s = inf
         for place in range(_FEW_SENDERS + 1):
             earliest_s = min(earliest_s, self._heard_s[place])
-        return earliest_s <= logical_now_s - _LATELY_S - _LATE_HOPS_LATELY * self._naps.late_s
+        return earliest_s <= since_s
 
     def _last_heard_s(self) -> float:
         latest_s = -inf

@@ -5,7 +5,7 @@ from skerry.model.flat cimport Dice
 cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _CALM_DELAY_GAIN, _LONGEST_NAP_S, _FRESH_S
 cdef double _NAP_RECORDS, _SURGE_RECORDS, _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
 cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S, _LATE_HOPS_A_ROUND_TRIP, _LATE_HOPS_A_GAP
-cdef double _PROMPT_GAP_S, _LONGEST_GAP_S, _SAVED_UP_S
+cdef double _PROMPT_GAP_S, _LONGEST_GAP_S, _SAVED_UP_S, _MOST_LATE_S
 
 @cython.final
 cdef class Naps:

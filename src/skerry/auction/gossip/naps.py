@@ -34,6 +34,8 @@ _FRESH_S = 0.5
 _LONGEST_NAP_S = 0.15
 LEAST_ROUND_TRIP_S = _LEAST_ROUND_TRIP_S = 0.04  # compiled, the private name is a C number
 _MOST_ROUND_TRIP_S = 0.12
+_MOST_LATE_S = 0.08
+"""No wait grows beyond this lateness, since a pause of a robot with few neighbours looks like more."""
 _LATE_HOPS_A_ROUND_TRIP, _LATE_HOPS_A_GAP = 5.0, 3.0
 _PROMPT_GAP_S, _LONGEST_GAP_S, _SAVED_UP_S = 0.02, 0.1, 1.0
 """The allowance grows by one step in each gap, and so much of it can be saved up."""
@@ -77,7 +79,8 @@ class Naps:
         self.set_lateness(self.late_s)
 
     def set_lateness(self, late_s: float) -> None:
-        self.late_s, self.round_trip_s = late_s, max(self._measured_s, _LATE_HOPS_A_ROUND_TRIP * late_s)
+        self.late_s = min(late_s, _MOST_LATE_S)
+        self.round_trip_s = max(self._measured_s, _LATE_HOPS_A_ROUND_TRIP * self.late_s)
 
     def charge_step(self, logical_now_s: float) -> float:
         """Takes this step from the node's allowance. Returns how long to nap if that is used up, or 0."""

@@ -2,7 +2,7 @@ cimport cython
 
 from skerry.model.flat cimport Dice, FlatTable, as_bytes, bits_in
 
-cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER, _VERY_LATE_S, _MARK_S, _MARKS_KEPT_S
+cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER, _VERY_LATE_S, _MARK_S, _MARK_COUNTS_S, _MARKS_KEPT_S
 cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _WORDS, _MARK_SHIFT, _MOST_MARK, _HOPS_MASK
 cdef Py_ssize_t _HELLO_AT, _RELAYED_AT, _HOPS, _MARK, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP
 

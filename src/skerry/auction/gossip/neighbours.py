@@ -40,8 +40,8 @@ _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
 _MARK_S, _MARK_SHIFT, _MOST_MARK, _HOPS_MASK = 0.004, 5, 7, 31
-_MARKS_KEPT_S = 5.0
-"""Robots that are very late are seldom heard."""
+_MARK_COUNTS_S, _MARKS_KEPT_S = 0.8, 5.0
+"""Robots that are very late are seldom heard. So only new marks count, and without any the mean is kept."""
 
 _TAGS, _WORDS = 256, 5
 """A relay's byte in a hello is its *tag*. A set of tags is a bitmap of so many words."""
@@ -147,7 +147,7 @@ class Neighbours:
     def _weigh_marks(self, own_mark: int, are_sent: bool, now: float) -> None:
         heard, marks, robots, row = self._heard, own_mark, 0 if self._is_station else 1, 0
         while are_sent and (row := heard.after(row)):
-            if self._is_known(row) and heard.ints[row + _HOPS]:
+            if heard.floats[row + _HELLO_AT] > now - _MARK_COUNTS_S and heard.ints[row + _HOPS]:
                 marks, robots = marks + heard.ints[row + _MARK], robots + 1
         if robots or now >= self._marked_at + _MARKS_KEPT_S:
             self.late_s, self._marked_at = _MARK_S * (2.0 ** (float(marks) / max(1, robots)) - 1), now

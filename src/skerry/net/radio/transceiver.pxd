@@ -15,8 +15,8 @@ cdef class Transceiver:
     cdef public object _broadcast, _count, _context, _random, _nonce
     cdef public bytes _key
     cdef public long long payload_bytes, revoked_in, _me, _mtu, _stamp
-    cdef public bint _greeted, _asking
-    cdef public double _nonce_until, _greet_after, _greetings_paid_until
+    cdef public bint _greeted, _asking, is_meeting
+    cdef public double _nonce_until, _first_greeted_at, _greet_after, _greetings_paid_until
     cdef public dict _to_echo, _former_macs
     cdef public list stale_times_s
 

@@ -18,6 +18,7 @@ can't wait for those: it ends every former key at once, and so parts the group u
 """
 
 from collections.abc import Sequence
+from math import inf
 
 from skerry.model.flat import FlatTable, number_at
 from skerry.model.node_names import NodeId
@@ -58,6 +59,10 @@ class Transceiver:
         self.revoked_in = context.site_key_revoked_in
         self.stale_times_s: list[float] = []
         """The logical times of the authentic frames just received that were too far behind to be heard."""
+        self.is_meeting = False
+        """Whether the frames just received show that this node or a neighbour still waits for an echo. That
+        is not news in a node's first second."""
+        self._first_greeted_at = inf
         self._me = context.me
         self._broadcast = radio.send
         self._mtu = radio.mtu
@@ -118,6 +123,7 @@ class Transceiver:
     def sift(self, frames: Sequence[bytes], now: float) -> FlatTable:
         """Like `receive`, for a strategy that reads payloads where they lie."""
         self.heard.clear()
+        self.is_meeting = False
         if self.stale_times_s:
             self.stale_times_s = []
         self._follow_key(now)
@@ -127,6 +133,7 @@ class Transceiver:
         greeted_by_some = False
         for place in range(len(frames)):
             greeted_by_some |= self._sift_one(place, frames[place], now)
+        self.is_meeting = (greeted_by_some or not self._greeted) and now > self._first_greeted_at + _FRESH_S
         if greeted_by_some:
             (self._greet_if_allowed if self._greeted else self._challenge)(now)
         return self.heard
@@ -229,7 +236,7 @@ class Transceiver:
             self._greet(now)
 
     def _greet(self, now: float) -> None:
-        self._greet_after = now + _GREETING_GAP_S
+        self._greet_after, self._first_greeted_at = now + _GREETING_GAP_S, min(self._first_greeted_at, now)
         self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True)
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
