@@ -1,7 +1,7 @@
 """The floor in the vehicle's terms: which cell it is on, which way it is to take, and that way's nodes.
 
-A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So the aisles by
-which it was last routed are kept on the disk.
+A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So every aisle that
+has been open since this chart last routed it is kept on the disk.
 """
 
 import cmath
@@ -48,7 +48,9 @@ class Chart:
         self._ids = ids
         self._memory = memory
         self._stored = memory.load().get(_AISLES_KEY, b"")
-        self._routed_on = _with_aisles(floor, self._stored)  # of the last way that began on an open cell
+        self._stored_floor: Floor | None = None
+        self._routed_on = _with_aisles(floor, self._stored)
+        self._added = floor  # the last floor whose aisles were added to that
         self._avoided: list[tuple[float, Sequence[Cell]]] = []  # until when, and a stretch from its near end
 
     def locate(
@@ -58,6 +60,9 @@ class Chart:
         left since. One that `has_worked` for this robot is known to have the right origin."""
         if (at_m := state.at_m) is None or not self.has_the_map_of(state):
             return None
+        if self._added is not self.floor:  # with a scanner, the traffic pilot chooses all routes
+            self._added, self._routed_on = self.floor, _with_aisles(self.floor, _aisles_of(self._routed_on))
+        self._store_aisles()
         own = at_m - self._origin_m
         expected = ahead or ([] if lifted_at is None else [lifted_at])  # nodes may share a position
         cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, expected)
@@ -221,11 +226,12 @@ class Chart:
         return min(apart)[1] if apart and min(apart)[0] < within_m else None
 
     def _store_aisles(self) -> None:
-        """If the disk is full, the next order tries again."""
-        if (aisles := _aisles_of(self.floor)) != self._stored:
+        """If the disk is full, the next call tries again."""
+        if self._stored_floor is not self._routed_on:
             with suppress(DiskError):
-                self._memory.commit({_AISLES_KEY: aisles})
-                self._stored = aisles
+                if (aisles := _aisles_of(self._routed_on)) != self._stored:
+                    self._memory.commit({_AISLES_KEY: aisles})
+                self._stored, self._stored_floor = aisles, self._routed_on
 
 
 def at_m_of(node: Node) -> complex:
