@@ -376,3 +376,20 @@ def test_robots_that_wait_for_their_processors_keep_their_root_and_get_fewer_wav
     assert busy.depths().count(0) == 1 and NO_DEPTH not in busy.depths()
     waves_in_three_seconds(0.0)
     assert waves_in_three_seconds(0.0) >= 14
+
+
+def test_a_node_with_few_neighbours_says_again_that_it_has_missed_a_wave(busy: Line) -> None:
+    digest = busy.gossip(EAST)._store.digest
+    while busy.gossip(EAST)._store.digest == digest:
+        busy.write(WEST)
+        busy.rig.run(0.02)
+    busy.cut, record = {(6, EAST), (7, EAST), (EAST, 6), (EAST, 7)}, busy.write(WEST)
+    while 7 in busy.lacking(record):
+        busy.rig.run(TICK_S)
+    busy.rig.run(0.07)  # its first beacon is lost
+    for node in (6, 7, EAST):  # no beacon is to come by chance
+        busy.gossip(node)._beacon_s = busy.gossip(node)._early_beacon_s = busy.now_s(node) + 1
+    busy.cut = set()
+    assert busy.lacking(record) == [EAST]
+    busy.rig.run(0.1)
+    assert not busy.lacking(record)

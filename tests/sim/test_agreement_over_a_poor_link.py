@@ -5,7 +5,6 @@ from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.promises.agreement import check_steady
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
-from tests.known_issues import expect, known_issue
 from tests.sim.test_agreement import FROZEN
 from tests.world.floors import fleet_setup_of
 
@@ -20,9 +19,8 @@ nodes = ["induct-1"]
 for_s = 4"""
 
 
-@known_issue(2772, "one link that loses over half of its frames may not carry a meeting in 2 s")
 def test_a_station_catches_up_in_time_over_one_poor_link():
-    """The robot stands at the edge of both induct stations' range. About one seed in forty shows the bug."""
+    """The robot stands at the edge of both induct stations' range. Bug 2772 showed in one seed of 25."""
     for seed in range(400):
         setup = fleet_setup_of(["E...............E", "S................"], f"seed = {seed}{TOML}{FROZEN}")
         setup.start_cells = [8]
@@ -30,4 +28,4 @@ def test_a_station_catches_up_in_time_over_one_poor_link():
         simulation.run_until(9)
         simulation.writer.write(events.End(drained=False))
         violations = check_steady(Evidence(simulation.writer.history())).violations
-        expect(not violations, (seed, *map(str, violations)))
+        assert not violations, (seed, *map(str, violations))

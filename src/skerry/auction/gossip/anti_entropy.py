@@ -92,7 +92,11 @@ class AntiEntropy:
             if self._digests[place] == digest and self._held_until_s[place] < sent_s - _PUSH_AFTER_S:
                 self._pushed_s, neighbours = sent_s, self._neighbours
                 is_again, self._behind = self._behind == sender << 32 | digest, sender << 32 | digest
-                if is_again or neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS:
+                if (
+                    is_again
+                    or neighbours.weak.find(sender)
+                    or self._dice.roll() * neighbours.count < _PUSHERS
+                ):
                     for later in range(age + 1):
                         keys += self._changed_keys[(place + later) % _CHANGES_KEPT]
                 break

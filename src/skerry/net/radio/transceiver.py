@@ -11,6 +11,7 @@ A greeting has to be answered whatever its time, so a recorded one can't be told
 its own is therefore spent on a greeting only while a token bucket allows. But the bucket must not delay a
 merge. So nonces also ride on the end of every frame that leaves within FRESH_S, which mends their loss too.
 Replays cost each hearer at most two more frames a second, and 265 more bytes in each frame.
+A strategy may spend more on `is_meeting`, and has to ration that too.
 
 A new key comes in a plan, which takes seconds to cross a hall. So a node goes on using its former key beside
 the new one for FORMER_KEY_S, to hear the nodes that lack the plan and to be heard by them. A *revocation*
