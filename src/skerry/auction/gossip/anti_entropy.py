@@ -46,8 +46,8 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
-_LATE_HOPS_A_QUESTION = _LATE_HOPS_LATELY = 10.0
-"""The rest after a question, and what counts as lately, grow by so many times the lateness of a hop."""
+_LATE_HOPS_LATELY = 10.0
+"""What counts as lately grows by so many times the lateness of a hop."""
 _CHANGES_KEPT = 4
 _PUSH_AFTER_S = 0.01
 """A change that is younger than this may still be on its way."""
@@ -119,8 +119,9 @@ class AntiEntropy:
             return  # it will have caught up before it next speaks, or else it will ask a relay
         elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
-            patience = self._patience if self._neighbours.is_strong(sender) else 1.0
-            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + self._dice.roll() / 2)
+            naps, is_strong = self._naps, self._neighbours.is_strong(sender)
+            wait_s = naps.round_trip_s * self._patience if is_strong else naps.measured_s
+            ask_s = sent_s + wait_s * (1 + self._dice.roll() / 2)
         else:
             return
         row = differences.add(sender)
@@ -210,7 +211,7 @@ class AntiEntropy:
     def _was_held(self, digest: int, sent_s: float) -> bool:
         if digest == self._store.digest:
             return True
-        since_s = sent_s - self._naps.round_trip_s
+        since_s = sent_s - self._naps.measured_s
         for age in range(_DIGESTS_REMEMBERED):
             place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
             if self._held_until_s[place] <= since_s:
@@ -220,7 +221,9 @@ class AntiEntropy:
         return False
 
     def _pace(self, row: int, summary_bytes: int, logical_now_s: float) -> None:
-        differences, round_trip_s = self.differences, self._naps.round_trip_s
+        """A part of the fleet may be waiting behind a weak link, so lateness slows only the other repairs."""
+        differences, is_strong = self.differences, self._neighbours.is_strong(self.differences.ints[row])
+        round_trip_s = self._naps.round_trip_s if is_strong else self._naps.measured_s
         differences.ints[row + _TRIES] += 1
         may_try_again = differences.ints[row + _TRIES] < _TRIES_IN_A_ROW
         retry_s = 1.5 * round_trip_s if may_try_again else _FORGOTTEN_AFTER_S / 4
@@ -234,4 +237,3 @@ class AntiEntropy:
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
             self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s
-        self._rested_s = max(self._rested_s, logical_now_s + _LATE_HOPS_A_QUESTION * self._naps.late_s)

@@ -12,7 +12,7 @@ cdef class Naps:
     cdef public double round_trip_s, until_s, _longest_s, _delay_s, _calm_delay_s, _lateness_s, _news_s, _recent_news
     cdef double _nap_s, _rush_records, _quiet_naps, _late_naps
     cdef Dice _dice
-    cdef readonly double late_s, _spent_s, _measured_s, _lately_s
+    cdef readonly double late_s, _spent_s, measured_s, _lately_s
     cdef bint _is_station
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)

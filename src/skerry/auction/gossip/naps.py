@@ -43,8 +43,8 @@ _PROMPT_GAP_S, _LONGEST_GAP_S, _SAVED_UP_S = 0.02, 0.1, 1.0
 
 class Naps:
     def __init__(self, config: GossipConfig, random: Random, *, is_station: bool = False) -> None:
-        self.round_trip_s = self._measured_s = _LEAST_ROUND_TRIP_S
-        """About how long a frame and its answer take."""
+        self.round_trip_s = self.measured_s = _LEAST_ROUND_TRIP_S
+        """About how long a frame and its answer take. The second is only what the delays of frames show."""
         self.late_s = 0.0
         """How long a frame waits for the robots here."""
         self._spent_s = 0.0
@@ -75,12 +75,12 @@ class Naps:
         self._lateness_s = max(0.0, self._delay_s - self._calm_delay_s - _TOLERANCE_S)
         self._lately_s += (delay_s - self._calm_delay_s - _TOLERANCE_S - self._lately_s) * weight
         round_trip_s = 3 * self._delay_s + 6 * self._lateness_s  # late frames mean naps at both ends
-        self._measured_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
+        self.measured_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
         self.set_lateness(self.late_s)
 
     def set_lateness(self, late_s: float) -> None:
         self.late_s = min(late_s, _MOST_LATE_S)
-        self.round_trip_s = max(self._measured_s, _LATE_HOPS_A_ROUND_TRIP * self.late_s)
+        self.round_trip_s = max(self.measured_s, _LATE_HOPS_A_ROUND_TRIP * self.late_s)
 
     def charge_step(self, logical_now_s: float) -> float:
         """Takes this step from the node's allowance. Returns how long to nap if that is used up, or 0."""
