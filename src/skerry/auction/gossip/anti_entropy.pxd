@@ -7,7 +7,7 @@ from skerry.model.flat cimport Dice, FlatTable
 
 cdef double inf, _UNHEARD_S, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
 cdef long long BUSY, QUIET, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
-cdef double _PUSH_AFTER_S, _LATE_HOPS_LATELY
+cdef double _PUSH_AFTER_S, _LATE_HOPS_A_QUESTION, _SAVED_UP_S, _LATE_HOPS_LATELY
 cdef Py_ssize_t _CHANGES_KEPT, _PUSHERS, _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
 @cython.final
@@ -22,7 +22,7 @@ cdef class AntiEntropy:
     cdef Py_ssize_t _latest
     cdef long long _behind
     cdef readonly list _changed_keys
-    cdef double _pushed_s
+    cdef double _pushed_s, _paid_s
     cdef long long[4] _senders
     cdef double[4] _heard_s
     cdef long long[128] _digests

@@ -46,6 +46,8 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
+_LATE_HOPS_A_QUESTION, _SAVED_UP_S = 15.0, 3.0
+"""A question uses up so many times the lateness of a hop, of which this much can be saved up for a burst."""
 _LATE_HOPS_LATELY = 10.0
 """What counts as lately grows by so many times the lateness of a hop."""
 _CHANGES_KEPT = 4
@@ -77,7 +79,7 @@ class AntiEntropy:
         self._changed_keys: list[list[bytes]] = [[]] * _CHANGES_KEPT
         self._pushed_s, self._behind = 0.0, -1
         """The second is the last neighbour that had missed a change, with its digest."""
-        self._rested_s = 0.0
+        self._rested_s = self._paid_s = 0.0
 
     def on_change(self, former_digest: int, keys: list[bytes], logical_now_s: float) -> None:
         self._latest = (self._latest + 1) % _DIGESTS_REMEMBERED
@@ -221,7 +223,7 @@ class AntiEntropy:
         return False
 
     def _pace(self, row: int, summary_bytes: int, logical_now_s: float) -> None:
-        """A part of the fleet may be waiting behind a weak link, so lateness slows only the other repairs."""
+        """Many nodes may be waiting behind a weak link, so only lasting lateness slows its repair."""
         differences, is_strong = self.differences, self._neighbours.is_strong(self.differences.ints[row])
         round_trip_s = self._naps.round_trip_s if is_strong else self._naps.measured_s
         differences.ints[row + _TRIES] += 1
@@ -237,3 +239,6 @@ class AntiEntropy:
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
             self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s
+        self._paid_s = max(self._paid_s, logical_now_s - _SAVED_UP_S)
+        self._paid_s += _LATE_HOPS_A_QUESTION * self._naps.late_s
+        self._rested_s = max(self._rested_s, self._paid_s)
