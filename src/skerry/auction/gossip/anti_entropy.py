@@ -46,8 +46,10 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
-_LATE_HOPS_A_QUESTION = _LATE_HOPS_LATELY = 10.0
-"""The rest after a question, and what counts as lately, grow by so many times the lateness of a hop."""
+_LATE_HOPS_A_QUESTION, _SAVED_UP_S = 15.0, 3.0
+"""A question uses up so many times the lateness of a hop, of which this much can be saved up for a burst."""
+_LATE_HOPS_LATELY = 10.0
+"""What counts as lately grows by so many times the lateness of a hop."""
 _CHANGES_KEPT = 4
 _PUSH_AFTER_S = 0.01
 """A change that is younger than this may still be on its way."""
@@ -75,8 +77,9 @@ class AntiEntropy:
         """A ring of this node's recent digests, and when each was superseded."""
         self._latest = 0
         self._changed_keys: list[list[bytes]] = [[]] * _CHANGES_KEPT
-        self._pushed_s = 0.0
-        self._rested_s = 0.0
+        self._pushed_s, self._behind = 0.0, -1
+        """The second is the last neighbour that had missed a change, with its digest."""
+        self._rested_s = self._paid_s = 0.0
 
     def on_change(self, former_digest: int, keys: list[bytes], logical_now_s: float) -> None:
         self._latest = (self._latest + 1) % _DIGESTS_REMEMBERED
@@ -90,7 +93,12 @@ class AntiEntropy:
             place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
             if self._digests[place] == digest and self._held_until_s[place] < sent_s - _PUSH_AFTER_S:
                 self._pushed_s, neighbours = sent_s, self._neighbours
-                if neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS:
+                is_again, self._behind = self._behind == sender << 32 | digest, sender << 32 | digest
+                if (
+                    is_again
+                    or neighbours.weak.find(sender)
+                    or self._dice.roll() * neighbours.count < _PUSHERS
+                ):
                     for later in range(age + 1):
                         keys += self._changed_keys[(place + later) % _CHANGES_KEPT]
                 break
@@ -113,8 +121,9 @@ class AntiEntropy:
             return  # it will have caught up before it next speaks, or else it will ask a relay
         elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
-            patience = self._patience if self._neighbours.is_strong(sender) else 1.0
-            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + self._dice.roll() / 2)
+            naps, is_strong = self._naps, self._neighbours.is_strong(sender)
+            wait_s = naps.round_trip_s * self._patience if is_strong else naps.measured_s
+            ask_s = sent_s + wait_s * (1 + self._dice.roll() / 2)
         else:
             return
         row = differences.add(sender)
@@ -181,10 +190,13 @@ class AntiEntropy:
         self._senders[0], self._heard_s[0] = sender, sent_s
 
     def hears_few(self, logical_now_s: float) -> bool:
+        return self.has_heard_few_since(logical_now_s - _LATELY_S - _LATE_HOPS_LATELY * self._naps.late_s)
+
+    def has_heard_few_since(self, since_s: float) -> bool:
         earliest_s = inf
         for place in range(_FEW_SENDERS + 1):
             earliest_s = min(earliest_s, self._heard_s[place])
-        return earliest_s <= logical_now_s - _LATELY_S - _LATE_HOPS_LATELY * self._naps.late_s
+        return earliest_s <= since_s
 
     def _last_heard_s(self) -> float:
         latest_s = -inf
@@ -201,7 +213,7 @@ class AntiEntropy:
     def _was_held(self, digest: int, sent_s: float) -> bool:
         if digest == self._store.digest:
             return True
-        since_s = sent_s - self._naps.round_trip_s
+        since_s = sent_s - self._naps.measured_s
         for age in range(_DIGESTS_REMEMBERED):
             place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
             if self._held_until_s[place] <= since_s:
@@ -211,7 +223,9 @@ class AntiEntropy:
         return False
 
     def _pace(self, row: int, summary_bytes: int, logical_now_s: float) -> None:
-        differences, round_trip_s = self.differences, self._naps.round_trip_s
+        """Many nodes may be waiting behind a weak link, so only lasting lateness slows its repair."""
+        differences, is_strong = self.differences, self._neighbours.is_strong(self.differences.ints[row])
+        round_trip_s = self._naps.round_trip_s if is_strong else self._naps.measured_s
         differences.ints[row + _TRIES] += 1
         may_try_again = differences.ints[row + _TRIES] < _TRIES_IN_A_ROW
         retry_s = 1.5 * round_trip_s if may_try_again else _FORGOTTEN_AFTER_S / 4
@@ -225,4 +239,6 @@ class AntiEntropy:
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
             self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s
-        self._rested_s = max(self._rested_s, logical_now_s + _LATE_HOPS_A_QUESTION * self._naps.late_s)
+        self._paid_s = max(self._paid_s, logical_now_s - _SAVED_UP_S)
+        self._paid_s += _LATE_HOPS_A_QUESTION * self._naps.late_s
+        self._rested_s = max(self._rested_s, self._paid_s)
