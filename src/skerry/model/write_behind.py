@@ -7,7 +7,7 @@ a crash that loses changes loses the outputs that followed them too, and looks l
 A commit that fails is tried again with the gate shut, and meanwhile further ones raise `DiskError`.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from functools import partial
 
 from skerry.model.node_names import NodeId
@@ -47,6 +47,7 @@ class WriteBehindDisk:
         self._is_busy = False
         self._probes_missed = 0
         self._fault = ""
+        self._at_the_gate: dict[Hashable, bool] = {}  # messages, and whether each is among `_next_out`
 
     def load(self) -> Mapping[str, bytes]:
         """A node calls it before its first commit."""
@@ -69,6 +70,17 @@ class WriteBehindDisk:
             self._after.then(partial(self._hold, action, may_drop), may_drop=may_drop)
         else:
             self._hold(action, may_drop)
+
+    def holds_already(self, message: Hashable) -> bool:
+        """Call it before a message is sent. True if its last copy has yet to leave, so this one is of no use.
+
+        Otherwise the repeats of a request would pile up behind a slow sync, and all be answered after it.
+        """
+        if message in self._at_the_gate:
+            return True
+        if (self._queued or self._writing) and len(self._at_the_gate) < HELD_MAX:
+            self._at_the_gate[message] = not self._queued
+        return False
 
     def answering(
         self, reply: Callable[[AnyAnswer], None], is_synced: Callable[[AnyAnswer], bool] = lambda _: False
@@ -111,6 +123,7 @@ class WriteBehindDisk:
     def _write_queued(self, wait_s: float) -> None:
         self._writing, self._queued = self._writing | self._queued, {}
         self._next_out, self._held = self._next_out + self._held, []
+        self._at_the_gate = dict.fromkeys(self._at_the_gate, True)
         self._begin(wait_s, partial(self._write, self._writing))
 
     def _begin(self, wait_s: float, work: Callable[[], str]) -> None:
@@ -138,6 +151,7 @@ class WriteBehindDisk:
             self._write_queued(_RETRY_S)
             return
         released, self._next_out, self._writing = self._next_out, [], {}
+        self._at_the_gate = {one: False for one, leaves in self._at_the_gate.items() if not leaves}
         for action in released:
             action()
         if self._queued and not self._is_busy:

@@ -285,9 +285,13 @@ class Channel(Packets, Generic[M]):
     def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
         Packets.__init__(self, context, link, name, peers)
         self._decoder = decoder
+        self.is_needless: Callable[[NodeId, M, bytes], bool] | None = None
+        """Given the addressee, a message and its encoding. One for which it is true is not sent."""
 
     def send(self, to: NodeId, message: M) -> None:
         body = _encode(message)
+        if self.is_needless and self.is_needless(to, message, body):
+            return
         if len(body) <= BODY_BYTES:
             Packets._transmit(self, to, body, self.now)
         else:  # only by quoting an absurd message from somebody who has the key

@@ -26,7 +26,8 @@ _BACKLOG_S = 0.1  # after a pause, in which it reads the packets that have waite
 _FIRST_LEAP_S = 1.0  # a sample counts for this much, or for twice the last, so that a straggler does little
 _LONGEST_S = 4.0
 _REMEMBERED_S = 20.0
-_RECENT_KEPT = 0.75  # at each shorter sample
+_RECENT_KEPT = 0.75  # at each shorter round trip that has begun after the last sample
+_ROUNDING_S = 0.002
 _PEERS = 10  # so many share a ledger with a station
 
 _LEAST_REPEAT_S = 0.05
@@ -99,10 +100,9 @@ class RoundTrips:
         age_ms = (self._stamp() - echo + _WRAP_MS // 2) % _WRAP_MS - _WRAP_MS // 2
         before = self._estimates.pop(peer, _UNKNOWN)
         sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * before.recent_s), _LONGEST_S)
-        recent_s, longest_s = (
-            max(sample_s, _RECENT_KEPT * before.recent_s),
-            max(sample_s, before.faded_s(now)),
-        )
+        # The packets that a sync lets go come together, the one that has waited least last of all.
+        kept = _RECENT_KEPT if now - sample_s >= before.at - _ROUNDING_S else 1.0
+        recent_s, longest_s = max(sample_s, kept * before.recent_s), max(sample_s, before.faded_s(now))
         self._estimates[peer], self._median = _Estimate(recent_s, longest_s, now), None
         if len(self._estimates) > _PEERS:
             del self._estimates[next(iter(self._estimates))]

@@ -23,6 +23,7 @@ _URGENT_S = (
 )
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
+_FIRST_CALLS_GAP_S = 0.5
 _NEW_WATCH_GAP_S = 0.2  # or a flood of tasks would set off as many first greetings at once
 _REFERENCES = 2
 MONITORS = 3
@@ -36,7 +37,9 @@ class _Watch:
     is_at_the_gate: bool = False  # the question waits for a sync
     was_held_up: bool = False  # it still did at the last look
     missed: bool = False
-    relayed: bool = False  # its last answer came by way of a mirror
+    call_at: float = -inf  # when it may next be pinged
+    relayed: bool = False  # its last answer came only by way of a mirror
+    has_answered_itself: bool = False  # since it was last asked
     silent_s: float = 0.0
     unwitnessed_s: float = 0.0  # the rest of its silence, in which nobody else answered either
     watched_s: float = 0.0  # the last part of that, in which it had open tasks
@@ -69,6 +72,7 @@ class EjectMonitor:
         self._once_sent = once_sent
         self._watches: dict[NodeId, _Watch] = {}
         self._wire_heard_at = self._call_at = self._new_watch_at = -inf
+        self._calls_are_at_the_gate = False
 
     def __len__(self) -> int:
         return len(self._watches)
@@ -137,7 +141,8 @@ class EjectMonitor:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
         watch.watched_s = watch.unproven_s = watch.summed_s = watch.unwitnessed_s = 0.0
-        watch.relayed = relayed
+        watch.relayed = relayed and not watch.has_answered_itself
+        watch.has_answered_itself |= not relayed
         if watch.probe_only:
             del self._watches[eject]
         return was_silent
@@ -188,23 +193,35 @@ class EjectMonitor:
                 if eject not in wanted and not (watch.missed or watch.probe_only):
                     del self._watches[eject]
                     continue
-                watch.asked_at, watch.judge_at = now, now + _ANSWER_S
+                watch.asked_at, watch.judge_at, watch.has_answered_itself = now, now + _ANSWER_S, False
                 in_doubt |= watch.missed
                 self._ask(eject, now)
                 watch.is_at_the_gate, watch.was_held_up = True, False
                 self._once_sent(watch.on_sent)
             wake = min(wake, watch.judge_at, watch.asked_at + _URGENT_S if watch.missed else inf)
-        if missing := [eject for eject, watch in self._watches.items() if watch.is_counting]:
-            if now >= self._call_at:
-                self._call_at = now + _CALL_GAP_S
-                for eject in missing:
-                    self._wire.send(eject, Ping())
-            wake = min(wake, self._call_at)
+        wake = min(wake, self._call(now))
         if in_doubt:
             others = (self._context.random.choice(self._context.floor.eject_ids) for _ in range(_REFERENCES))
             for node in (*references, *others):
                 self._wire.send(node, Ping())
         return silent, wake
+
+    def _call(self, now: float) -> float:
+        """Pings those whose silence is adding up. One that has missed a single question is mostly late."""
+        if not (missing := {eject: watch for eject, watch in self._watches.items() if watch.is_counting}):
+            return inf
+        if now >= self._call_at and not self._calls_are_at_the_gate:
+            self._call_at, self._calls_are_at_the_gate = now + _CALL_GAP_S, True
+            for eject, watch in missing.items():
+                if now >= watch.call_at:
+                    watch.call_at = now if watch.silent_s + watch.unwitnessed_s else now + _FIRST_CALLS_GAP_S
+                    self._wire.send(eject, Ping())
+            self._once_sent(self._on_calls_sent)
+        call_at = max(self._call_at, min(watch.call_at for watch in missing.values()))
+        return call_at if call_at > now else now + _CALL_GAP_S
+
+    def _on_calls_sent(self) -> None:
+        self._calls_are_at_the_gate = False
 
 
 class EjectProber:
