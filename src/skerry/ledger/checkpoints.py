@@ -330,7 +330,7 @@ class Checkpoints:
         if keeper.owes_since < inf:
             repeat_s = self._env.wire.round_trips.repeat_s(owed_s := keeper.sent_at - keeper.owes_since)
             if keeper.has_answered and self._is_vouched and not self._is_small:  # nothing waits for it
-                repeat_s = max(repeat_s, min(2 * owed_s, _TELL_EVERY_S))
+                repeat_s = max(self._env.wire.chute_round_trips.repeat_s(), min(2 * owed_s, _TELL_EVERY_S))
             is_given_up = self._is_silent(keeper) and not self._is_small
             return keeper.sent_at + max(repeat_s, _ASK_THE_SILENT_S * is_given_up)
         if not keeper.has_answered:

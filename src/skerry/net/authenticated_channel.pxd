@@ -24,12 +24,13 @@ cdef class Packets:
     cdef public set _gone_over
     cdef public long long _room, _counter
     cdef public double _complain_at
-    cdef public RoundTrips round_trips
+    cdef public RoundTrips round_trips, chute_round_trips
 
     cpdef advance(self, now)
     @cython.locals(peer=_Peer, covered=bytes, stamps=bytes)
     cdef tuple _open(self, packet, now)
     cdef _measure(self, sender, bytes stamps)
+    cdef RoundTrips _round_trips_to(self, long long peer)
     cdef _transmit(self, to, bytes body, at)
     cpdef _emit(self, to, kind, incarnation, ticket, counter, bytes body=*)
     cpdef _Peer _peer(self, node)
@@ -37,5 +38,4 @@ cdef class Packets:
     cdef _mac_for(self, node)
     cdef _drop(self, why)
 
-cdef bint _is_induct(long long node)
 cdef bytes _tag(mac, bytes covered)

@@ -20,7 +20,7 @@ it has *disowned* only serves no client until that station hears it again.
 On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
 from the plan, so only nodes that hold the same one understand each other.
 
-A packet between two induct stations also measures their round trip (`round_trips.py`), if it has room.
+A packet between two stations also measures their round trip (`round_trips.py`), if it has room.
 """
 
 import struct
@@ -49,6 +49,7 @@ _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
 _ALL_SEEN = (1 << 64) - 1
 _REPEAT_S = 1.0
+_LATE_CHUTES = 5  # fewer may have been paused, which a chute can't tell
 _COMPLAIN_EVERY_S = 60.0
 _NO_TICKET = 0
 _FIRST_INDUCT, _FIRST_EJECT = int(Kind.INDUCT), int(Kind.EJECT)
@@ -99,7 +100,7 @@ class Packets:
     def __init__(self, context: NodeContext, link: Link, name: str, peers: int) -> None:
         self._context = context
         self._me = context.me
-        self._is_induct = _is_induct(context.me)
+        self._is_induct = _FIRST_INDUCT <= context.me < _FIRST_EJECT
         self._random = context.random
         self._recorder = context.recorder
         self._link = link
@@ -116,7 +117,9 @@ class Packets:
         self._complain_at = -inf
         self.incarnation = self._fresh()
         self.now = 0.0
-        self.round_trips = RoundTrips()
+        self.round_trips = RoundTrips(sleeps=not self._is_induct)
+        """To the induct stations."""
+        self.chute_round_trips = RoundTrips(_LATE_CHUTES) if self._is_induct else self.round_trips
         self.on_disowned: Callable[[], None] = _ignore
 
     def __len__(self) -> int:
@@ -125,8 +128,8 @@ class Packets:
     def advance(self, now: float) -> None:
         """Sets the time, as `receive` does. A node calls it before it sends of its own accord."""
         self.now = now
-        if self._is_induct:
-            self.round_trips.advance(now)
+        self.round_trips.advance(now)
+        self.chute_round_trips.advance(now)
 
     def on_plan(self) -> None:
         """The keys change. Incarnations and tickets stay, so no peer takes this node for restarted."""
@@ -180,9 +183,12 @@ class Packets:
         return sender, incarnation, covered[body_at:]
 
     def _measure(self, sender: NodeId, stamps: bytes) -> None:
-        if len(stamps) == STAMPS.size and _is_induct(sender):
+        if len(stamps) == STAMPS.size and sender >= _FIRST_INDUCT:
             stamp, echo = STAMPS.unpack(stamps)
-            self.round_trips.on_stamps(sender, stamp, echo)
+            self._round_trips_to(sender).on_stamps(sender, stamp, echo)
+
+    def _round_trips_to(self, peer: NodeId) -> RoundTrips:
+        return self.chute_round_trips if peer >= _FIRST_EJECT else self.round_trips
 
     def _unauthentic(self, packet: bytes, why: str) -> _Opened:
         return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
@@ -234,7 +240,7 @@ class Packets:
         if incarnation != self.incarnation or sent is None or sent[0] != sender:
             return None if is_news else self._drop("stale")
         _, body, sent_at = self._sent.pop(counter)
-        if self.now < sent_at + _REPEAT_S + self.round_trips.longest_s:
+        if self.now < sent_at + _REPEAT_S + self._round_trips_to(sender).longest_s:
             self._transmit(sender, body, sent_at)
         return None
 
@@ -248,8 +254,8 @@ class Packets:
     def _emit(
         self, to: NodeId, kind: int, incarnation: int, ticket: int, counter: int, body: bytes = b""
     ) -> None:
-        if self._is_induct and _is_induct(to) and len(body) + STAMPS.size <= BODY_BYTES:
-            kind, body = kind | _STAMPED, self.round_trips.stamps_for(to) + body
+        if self._me >= _FIRST_INDUCT and to >= _FIRST_INDUCT and len(body) + STAMPS.size <= BODY_BYTES:
+            kind, body = kind | _STAMPED, self._round_trips_to(to).stamps_for(to) + body
         covered = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
         if tag := _tag(self._mac_for(to), covered):
             self._link.send(to, covered + tag)
@@ -310,10 +316,6 @@ class Channel(Packets, Generic[M]):
 
 def _ignore() -> None:
     pass
-
-
-def _is_induct(node: NodeId) -> bool:
-    return _FIRST_INDUCT <= node < _FIRST_EJECT
 
 
 def _tag(mac: blake2b | None, covered: bytes) -> bytes:

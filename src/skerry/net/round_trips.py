@@ -1,14 +1,14 @@
-"""How long induct stations take to answer each other, and the waits that follow from that.
+"""How long stations take to answer each other, and the waits that follow from that.
 
 A station that repeated its requests at a fixed rate would send more of them the later the answers came, so
 slow disks or a shortage of processors would feed on themselves. Its waits follow the measured round trip.
 
-A packet between two induct stations carries a *stamp*, the time on its sender's clock. It also carries an
+A packet on the wire carries a *stamp*, the time on its sender's clock. It also carries an
 *echo*: the last stamp from the addressee, plus the time for which the sender has held that. So the age of an
 echo is one round trip, with its waits for both disks and both processors. A lost packet doesn't lengthen it.
 
-No right answer depends on any of this. Whoever takes unanswered questions for proof of silence must not use
-these waits, since that proof needs a fixed number of questions.
+No right answer depends on any of this. Whoever takes unanswered questions for proof of silence must not ask
+fewer because of these waits, since that proof needs a fixed number of questions.
 """
 
 import struct
@@ -55,11 +55,13 @@ _UNKNOWN = _Estimate(0.0, 0.0, -inf)
 class RoundTrips:
     """One station's measurements. It goes by the median of its latest peers, so one bad link is ignored."""
 
-    def __init__(self) -> None:
+    def __init__(self, least_peers: int = 1, *, sleeps: bool = False) -> None:
+        """It takes so many late peers to lengthen a wait. A node that `sleeps` can't tell a pause."""
+        self._sleeps = sleeps
         self._now = 0.0
         self._backlog_until = -inf
         self._held: dict[NodeId, tuple[int, float]] = {}  # each peer's last stamp, and when it came
-        self._estimates: dict[NodeId, _Estimate] = {}  # the least recent first
+        self._estimates = dict.fromkeys(range(2 * least_peers - 2), _UNKNOWN)  # by peer, the oldest first
         self._median: _Estimate | None = _UNKNOWN  # None if it has to be worked out again
 
     def repeat_s(self, unanswered_s: float = 0.0, peer: NodeId = NOBODY) -> float:
@@ -79,7 +81,7 @@ class RoundTrips:
         return self._usual().faded_s(self._now)
 
     def advance(self, now: float) -> None:
-        if self._now and now >= self._now + _PAUSE_S:
+        if self._now and not self._sleeps and now >= self._now + _PAUSE_S:
             self._backlog_until = now + _BACKLOG_S
         self._now = now
 

@@ -6,6 +6,7 @@ a task, a silent station is also pinged ten times a second, so that no brief ret
 silence throughout which the ledger could commit decides an outcome, or a far longer sum of such silences.
 A station with no mirrors may hear nobody at all. Its caller says after how long it goes on without a witness.
 A question that still waits for this station's own disk has not been asked, so nothing is judged by it.
+While most eject stations answer late, each question is given longer, and counts for no more silence.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -175,7 +176,7 @@ class EjectMonitor:
         for eject, watch in list(self._watches.items()):
             watch.probe_only &= eject not in wanted
             if now >= watch.judge_at and (watch.is_at_the_gate or watch.was_held_up):
-                watch.judge_at, watch.was_held_up = now + _ANSWER_S, watch.is_at_the_gate
+                watch.judge_at, watch.was_held_up = now + self._answer_s, watch.is_at_the_gate
             if now >= watch.judge_at:
                 if self._wire_heard_at < watch.asked_at and watch.unwitnessed_s < unwitnessed_max_s:
                     watch.unwitnessed_s += _URGENT_S if watch.missed and eject in wanted else 0.0
@@ -193,7 +194,7 @@ class EjectMonitor:
                 if eject not in wanted and not (watch.missed or watch.probe_only):
                     del self._watches[eject]
                     continue
-                watch.asked_at, watch.judge_at, watch.has_answered_itself = now, now + _ANSWER_S, False
+                watch.asked_at, watch.judge_at, watch.has_answered_itself = now, now + self._answer_s, False
                 in_doubt |= watch.missed
                 self._ask(eject, now)
                 watch.is_at_the_gate, watch.was_held_up = True, False
@@ -205,6 +206,10 @@ class EjectMonitor:
             for node in (*references, *others):
                 self._wire.send(node, Ping())
         return silent, wake
+
+    @property
+    def _answer_s(self) -> float:
+        return max(_ANSWER_S, 2 * self._wire.chute_round_trips.longest_s)
 
     def _call(self, now: float) -> float:
         """Pings those whose silence is adding up. One that has missed a single question is mostly late."""
