@@ -1,4 +1,4 @@
-"""An induct station that restarts within its process, for a new plan, lets go of its old ledgers."""
+"""An induct station that restarts within its process, for a new plan, lets go of its old ledgers (4124)."""
 
 import re
 import signal
@@ -6,7 +6,6 @@ import sys
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, skerry
 
 _COUNTING_ITS_STATIONS = """
@@ -25,7 +24,6 @@ skerry.cli.main()
 
 
 @pytest.mark.full
-@known_issue(4124, "the old station is still in use at the collection, and is then frozen")
 def test_only_the_new_station_stays_in_memory(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         file = str(site.folder / "induct-0.toml")
@@ -41,5 +39,4 @@ def test_only_the_new_station_stays_in_memory(tmp_path):
         assert site.submit("p").is_success
         site.running["induct-0"].send_signal(signal.SIGUSR2)
         stations = int(eventually(lambda: re.search(r"stations in memory: (\d+)", site.log("induct-0")))[1])
-    assert stations
-    expect(stations == 1, stations)
+    assert stations == 1

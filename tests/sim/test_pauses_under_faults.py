@@ -54,11 +54,13 @@ def test_a_pause_that_the_stations_have_lost_lasts_until_it_is_resumed(site):
     assert site.run(3, lambda: not any(are_paused(site)), step_s=0.1)
 
 
-def test_a_paused_station_loads_no_robot_that_ignores_the_pause(site):
+@pytest.mark.parametrize("wait_s", [8, 8.25, 8.5, 8.75])
+def test_a_paused_station_loads_no_robot_that_ignores_the_pause(site, wait_s):
+    """Bug 4580 showed if the parcel came before the robot's next word."""
     remember_a_lost_order(site, 12, ServiceMode.IN_SERVICE)
     site.simulation.inject(FaultSpec(kind="mute"), [0, 1])
     site.crash(HOME, for_s=1)
-    site.run(8)
+    site.run(wait_s)
     order(site, "pause", "", True)
     site.save("P")
     site.run(150)

@@ -24,7 +24,7 @@ cdef class RoundTrips:
     cpdef advance(self, double now)
     @cython.locals(came_at=double, held_s=double)
     cpdef bytes stamps_for(self, peer)
-    @cython.locals(now=double, age_ms=cython.longlong, before=_Estimate, sample_s=double, kept=double)
+    @cython.locals(now=double, age_ms=cython.longlong, before=_Estimate, sample_s=double, kept=double, last_s=double)
     cpdef on_stamps(self, peer, stamp, long long echo)
     cdef long long _stamp(self)
     @cython.locals(one=_Estimate, recent_s=list, longest_s=list)

@@ -101,7 +101,8 @@ class RoundTrips:
             return
         age_ms = (self._stamp() - echo + _WRAP_MS // 2) % _WRAP_MS - _WRAP_MS // 2
         before = self._estimates.pop(peer, _UNKNOWN)
-        sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * before.recent_s), _LONGEST_S)
+        last_s = self._usual().recent_s if before is _UNKNOWN and self._estimates else before.recent_s
+        sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * last_s), _LONGEST_S)
         # The packets that a sync lets go come together, the one that has waited least last of all.
         kept = _RECENT_KEPT if now - sample_s >= before.at - _ROUNDING_S else 1.0
         recent_s, longest_s = max(sample_s, kept * before.recent_s), max(sample_s, before.faded_s(now))

@@ -86,6 +86,8 @@ class InductProcess:
         that is emulated."""
         backend = self._backend
         server.attach(self.incarnation)
+        if wire_host is not None:
+            gc.collect()  # only now is an earlier incarnation garbage, and it must not be frozen again
         self._assembly.disk.lock = RLock()
 
         async def main() -> None:

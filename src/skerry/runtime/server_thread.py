@@ -184,7 +184,8 @@ class ServerThread:
         began = time.monotonic()
         if has_token := self._incarnation.has_token(scope):
             note_token(scope)
-        request = _Request(scope, asyncio.get_running_loop())
+        # The application enters itself into the scope, which an idle connection would keep past a restart.
+        request = _Request(dict(scope), asyncio.get_running_loop())
         try:
             if has_token:
                 request.unread = await _early_body(scope, receive, _BODY_WAIT_S)
