@@ -32,7 +32,7 @@ _CHORES_WAIT_S = 0.25  # for something else to wake the station
 _RADIO, _SERVER, _WORKERS, _FIRST_FEED = range(4)  # the places of the descriptors
 
 FollowUp = Callable[[float], float]
-"""Does what the last messages have left to do, short of a step, and says when the next step is due."""
+"""Does what messages or an alarm have left to do, short of a step, and says when the next step is due."""
 
 
 class StationLoop:
@@ -46,7 +46,7 @@ class StationLoop:
         server_fd: int,
         workers: tuple[int, Callable[[], None]],
     ) -> None:
-        """Without `follow_up`, a step follows every message. `workers` is a descriptor that is readable when
+        """Without `follow_up`, a step follows every message and alarm. `workers` is a descriptor that is readable when
         other threads have results, and what takes those."""
         feeds_of = by_descriptor(feeds)
         self._poller = Poller([radio.fileno(), server_fd, workers[0], *feeds_of])
@@ -101,10 +101,10 @@ class StationLoop:
             return
         if rings := now >= alarm_at:
             self._note_lateness(now - alarm_at)
-        if fed and not (woken or rings or self.needs_step):
+        if (fed or rings) and not (woken or self.needs_step):
             self._wake_at = now if self._follow_up is None else self._follow_up(now)
             self.needs_step = self._wake_at <= now
-        if woken or rings or self.needs_step:
+        if woken or self.needs_step:
             self.step(woken, rings)
         if now >= self._chores_at:
             self._do_chores(now)
