@@ -99,3 +99,16 @@ def test_a_sync_that_hangs_is_reported_and_what_waits_for_it_is_bounded():
     assert not rig.disk.is_writable()
     rig.sync()
     assert rig.out == [b""] * HELD_MAX + [b"divert"] and rig.disk.is_writable()
+
+
+def test_a_message_is_held_already_until_the_sync_for_which_its_first_copy_waits():
+    rig = Rig()
+    assert not rig.disk.holds_already("passes") and not rig.disk.holds_already("passes")
+    rig.disk.commit({"a": b"1"})
+    assert not rig.disk.holds_already("first")
+    rig.disk.commit({"a": b"2"})
+    assert rig.disk.holds_already("first") and not rig.disk.holds_already("second")
+    rig.sync()
+    assert not rig.disk.holds_already("first") and rig.disk.holds_already("second")
+    rig.sync()
+    assert not rig.disk.holds_already("first") and not rig.disk.holds_already("second")

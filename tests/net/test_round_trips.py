@@ -83,3 +83,35 @@ def test_one_slow_peer_lengthens_only_the_repeats_that_go_to_it():
 
 def test_a_request_backs_off_only_once_mere_loss_is_unlikely():
     assert [RoundTrips().repeat_s(age_s) for age_s in (0, 1, 1.5, 2, 600)] == [0.05, 0.05, 0.25, 0.5, 0.5]
+
+
+def test_the_answers_that_one_sync_lets_go_do_not_make_repeats_quick():
+    link, answers = Link(), []
+    for _ in range(20):
+        link.theirs.on_stamps(ME, *STAMPS.unpack(link.mine.stamps_for(PEER)))
+        answers.append(link.theirs.stamps_for(ME))
+        link.wait(0.05)
+    for answer in answers:
+        link.mine.on_stamps(PEER, *STAMPS.unpack(answer))
+    assert link.mine.repeat_s() == pytest.approx(1.5, abs=0.01)
+
+
+def test_it_takes_several_late_chutes_to_lengthen_a_wait():
+    mine, now, waits_s = RoundTrips(least_peers=3), 5.0, []
+    for chute in range(100, 103):
+        (link := Link(mine, chute, now)).exchange(0.4, 0.4)
+        now = link.now
+        waits_s.append(round(mine.recent_s, 1))
+    assert waits_s == [0, 0, 0]
+    for chute in range(103, 105):
+        (link := Link(mine, chute, now)).exchange(0.4, 0.4)
+        now = link.now
+    assert mine.recent_s == pytest.approx(0.8, abs=0.01)
+
+
+def test_a_station_that_has_restarted_ignores_the_echo_of_its_earlier_clock():
+    link = Link(now=500.0)
+    (earlier := RoundTrips()).advance(100.0)
+    link.theirs.on_stamps(ME, *STAMPS.unpack(earlier.stamps_for(PEER)))
+    link.mine.on_stamps(PEER, *STAMPS.unpack(link.theirs.stamps_for(ME)))
+    assert link.mine.longest_s == 0

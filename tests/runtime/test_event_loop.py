@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -188,3 +189,45 @@ def test_a_station_whose_alarms_keep_ringing_late_leaves_gaps_between_its_polls(
     with pytest.raises(Enough):
         on_asyncio(Poller(), link()[0], [])
     assert stepped_at[4] - stepped_at[3] >= 0.14
+
+
+def test_a_station_takes_no_step_for_a_message_that_its_follow_up_has_settled():
+    (radio, _air), (wire, peer) = link(), link()
+    runner, heard, stepped_after = AsyncStation(time.monotonic), [], []
+
+    class Node:
+        def step(self, now, frames):
+            stepped_after.append(len(heard))
+            if heard:
+                raise Enough
+            peer.send(b"routine")
+            return float("inf")
+
+    def follow_up(now):
+        peer.send(b"news")
+        return now if b"news" in heard else float("inf")
+
+    async def main():
+        runner.start(Node(), radio, [Feed(wire, lambda message, _: heard.append(message))], follow_up)
+        await runner.failure
+
+    with pytest.raises(Enough):
+        runner.run(main())
+    assert stepped_after == [0, 2]
+
+
+def test_a_station_that_sleeps_does_its_syncs_and_chores_and_lets_requests_go_on():
+    (radio, _air), runner, chores = link(), AsyncStation(time.monotonic), []
+
+    async def main():
+        runner.start(Mock(step=lambda now, frames: float("inf")), radio, [])
+        synced, done_twice = (asyncio.get_running_loop().create_future() for _ in range(2))
+        runner.offload(0.01, lambda: "written", synced.set_result)
+        assert await synced == "written"
+        runner.every(0.01, lambda: chores.append(1) or (len(chores) == 2 and done_twice.set_result(None)))
+        await done_twice
+        runner.offload(0.0, Mock(side_effect=Enough), Mock())
+        await runner.failure
+
+    with pytest.raises(Enough):
+        runner.run(main())

@@ -137,11 +137,14 @@ class LocalReplicas:
 
     def is_greeting_a_large_site(self) -> bool:
         """Its first greetings are still being answered. Whoever else must hear many stations uses those
-        answers, and does not yet ask for itself, since each such exchange costs the square of the site."""
+        answers, and does not yet ask for itself, since each such exchange costs the square of the site.
+
+        While stations are late, long passes between the first tickets and the first answer.
+        """
         env = self._env
         if len(self.placement.hosts) <= _FEW_STATIONS or not self._awaited or self._answered_at is None:
             return False
-        return env.wire.now < self._answered_at + 2 * env.detector.silent_s
+        return env.wire.now < max(self._answered_at, env.wire.met_at) + 2 * env.detector.silent_s
 
     @property
     def disk_failing(self) -> bool:

@@ -23,7 +23,7 @@ cdef class Packets:
     cdef public dict _macs, _peers, _sent
     cdef public set _gone_over
     cdef public long long _room, _counter
-    cdef public double _complain_at
+    cdef public double _complain_at, met_at
     cdef public RoundTrips round_trips, chute_round_trips
 
     cpdef advance(self, now)

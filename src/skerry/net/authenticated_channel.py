@@ -117,6 +117,8 @@ class Packets:
         self._complain_at = -inf
         self.incarnation = self._fresh()
         self.now = 0.0
+        self.met_at = -inf
+        """When the first exchange of tickets with some induct station last got a step further."""
         self.round_trips = RoundTrips(sleeps=not self._is_induct)
         """To the induct stations."""
         self.chute_round_trips = RoundTrips(_LATE_CHUTES) if self._is_induct else self.round_trips
@@ -166,6 +168,8 @@ class Packets:
             return self._stop_if_superseded(sender, incarnation)
         peer = self._peer(sender)
         peer.mac = mac
+        if peer.ours == _NO_TICKET and ticket == peer.offer:
+            self._on_meeting(sender)
         if incarnation in peer.superseded and self._me >= _FIRST_INDUCT:
             # If that incarnation has ended, as is usual, then nobody heeds this.
             self._emit(sender, _SUPERSEDED, incarnation, _NO_TICKET, counter)
@@ -181,6 +185,10 @@ class Packets:
         if counter == peer.highest:
             self._measure(sender, stamps)
         return sender, incarnation, covered[body_at:]
+
+    def _on_meeting(self, peer: NodeId) -> None:
+        if _FIRST_INDUCT <= peer < _FIRST_EJECT:
+            self.met_at = self.now
 
     def _measure(self, sender: NodeId, stamps: bytes) -> None:
         if len(stamps) == STAMPS.size and sender >= _FIRST_INDUCT:
@@ -235,6 +243,8 @@ class Packets:
         # A straggler from before the last change of ticket must not cause another, or they never end.
         is_news = incarnation == self.incarnation and peer.theirs_since < counter <= self._counter
         if is_news:  # also if the message has been forgotten, or a busy node could never reach a slow one
+            if peer.theirs == _NO_TICKET:
+                self._on_meeting(sender)
             peer.theirs, peer.theirs_since = offer, self._counter
             self._measure(sender, stamps)
         if incarnation != self.incarnation or sent is None or sent[0] != sender:

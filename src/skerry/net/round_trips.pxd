@@ -15,7 +15,7 @@ cdef _Estimate _UNKNOWN
 @cython.final
 cdef class RoundTrips:
     cdef bint _sleeps
-    cdef double _now, _backlog_until
+    cdef double _now, _started_at, _backlog_until
     cdef public dict _held, _estimates
     cdef _Estimate _median
 

@@ -58,7 +58,7 @@ class RoundTrips:
     def __init__(self, least_peers: int = 1, *, sleeps: bool = False) -> None:
         """It takes so many late peers to lengthen a wait. A node that `sleeps` can't tell a pause."""
         self._sleeps = sleeps
-        self._now = 0.0
+        self._now, self._started_at = 0.0, inf
         self._backlog_until = -inf
         self._held: dict[NodeId, tuple[int, float]] = {}  # each peer's last stamp, and when it came
         self._estimates = dict.fromkeys(range(2 * least_peers - 2), _UNKNOWN)  # by peer, the oldest first
@@ -83,7 +83,7 @@ class RoundTrips:
     def advance(self, now: float) -> None:
         if self._now and not self._sleeps and now >= self._now + _PAUSE_S:
             self._backlog_until = now + _BACKLOG_S
-        self._now = now
+        self._now, self._started_at = now, min(self._started_at, now)
 
     def stamps_for(self, peer: NodeId) -> bytes:
         stamp, came_at = self._held.get(peer, (0, -inf))
@@ -100,6 +100,8 @@ class RoundTrips:
         if echo == _NO_ECHO:
             return
         age_ms = (self._stamp() - echo + _WRAP_MS // 2) % _WRAP_MS - _WRAP_MS // 2
+        if age_ms / 1000 > now - self._started_at + _ROUNDING_S:  # it echoes an earlier incarnation's clock
+            return
         before = self._estimates.pop(peer, _UNKNOWN)
         last_s = self._usual().recent_s if before is _UNKNOWN and self._estimates else before.recent_s
         sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * last_s), _LONGEST_S)

@@ -91,6 +91,12 @@ class RobotIntent(NamedTuple):
         return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
 
 
+def charges_in(intents: list[bytes]) -> list[tuple[NodeId, float, float]]:
+    """Each one's robot, stamp and charge. A station reads those of a thousand robots at a time."""
+    fields = INTENT.iter_unpack(b"".join(intents))
+    return [(one[0], one[1] / TENTHS, one[6] / _SHARE_STEPS) for one in fields]
+
+
 class Special(NamedTuple):
     """A station's parcels that have one set of requirements (`special_demand`)."""
 

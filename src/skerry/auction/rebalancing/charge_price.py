@@ -12,6 +12,7 @@ Adding up changes, instead of comparing two means, leaves the deficit alone when
 import math
 from statistics import fmean
 
+from skerry.auction.rebalancing.advert_kinds import RENEWED_WITHIN_S, charges_in
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.model.node_names import NodeId
 
@@ -45,10 +46,12 @@ class ChargePrice:
     def _count(self, logical_now_s: float) -> None:
         heard = {r: last for r, last in self._heard.items() if last[1] > logical_now_s - _REMEMBERED_S}
         used = 0.0
-        for intent in self._adverts.recent_intents(logical_now_s):
-            if last := heard.get(intent.robot):
-                used += last[0] - intent.charge
-            heard[intent.robot] = intent.charge, intent.stamp_s
+        for robot, stamp_s, charge in charges_in(
+            self._adverts.intents_since(logical_now_s - RENEWED_WITHIN_S)
+        ):
+            if last := heard.get(robot):
+                used += last[0] - charge
+            heard[robot] = charge, stamp_s
         kept = math.exp((self._counted_s - logical_now_s) / _FORGIVEN_IN_S)
         self._heard, self._counted_s = heard, logical_now_s
         if heard:

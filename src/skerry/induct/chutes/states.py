@@ -219,6 +219,8 @@ class ChuteStates:
     def _tell_drains(self, gathering: list[_Asker], sharing: int, read_at: float) -> Steps:
         while len(gathering) < sharing and self._wire.now < read_at:
             yield
+        while sharing > 1 and not self._mirrors():  # the site is starting, and nobody would answer yet
+            yield
         askers = tuple(gathering)
         read = self._drains.read(*(chute for chute, _ in askers))
         for asker in askers:

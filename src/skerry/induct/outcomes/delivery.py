@@ -78,11 +78,11 @@ class Delivery:
         self._handover = handover
         self.recall = PermitRecall(wire, ledger, context.recorder)
         self._director = Director(context, ledger, chutes, self.recall)
-        self._asked_at: dict[Label, tuple[float, float]] = {}  # first and last, while stations are late
+        self._asked_at: dict[tuple[Label, type], tuple[float, float]] = {}  # first and last
         self._accounts: dict[Label, _Heard] = {}  # those that came lately
 
     def on_unload_request(self, eject: NodeId, incarnation: int, request: UnloadRequest, now: float) -> None:
-        if request.label.eject == eject and not self._leaves_it_to_the_owner(request.label, now):
+        if request.label.eject == eject and not self._leaves_it_to_the_owner(request, now):
             known = self._ledger.rows.get(request.label.task)
             probe = not (known and known.picked and self._director.is_welcome(known, request))
             if request.asks_drain:
@@ -106,23 +106,23 @@ class Delivery:
         """Calls back once the report has been committed, or has turned out to be of no use."""
         if isinstance(report, RejectReport):
             self._start(report.label, partial(self._commit_rejection, report, acknowledge), now, probe=True)
-        elif report.reported_by_robot or not self._leaves_it_to_the_owner(report.label, now):
+        elif not self._leaves_it_to_the_owner(report, now):
             known = self._ledger.rows.get(report.label.task)
             is_enough = known and report.label.eject in known.holders and _is_borne_out(known, report)
             probe = report.reported_by_robot or not is_enough
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
-    def _leaves_it_to_the_owner(self, label: Label, now: float) -> bool:
+    def _leaves_it_to_the_owner(self, request: UnloadRequest | Receipt, now: float) -> bool:
         """An eject station soon asks every replica, and each would have the same change committed. So while
         stations are late, a mirror ignores it for as long as an owner that works may take."""
-        ledger = self._ledger
+        ledger, about = self._ledger, (request.label, type(request))
         if self._context.me == ledger.owner or ledger.owner not in ledger.peers_in_step:
             return False
         patience_s = _ROUND_TRIPS_A_COMMIT * ledger.round_trips.recent_s - _ASKED_ALONE_S
-        first_at, last_at = self._asked_at.pop(label, (now, now))
+        first_at, last_at = self._asked_at.pop(about, (now, now))
         first_at = first_at if now < last_at + _ASKED_AGAIN_S else now
         if patience_s > 0:
-            self._asked_at[label] = first_at, now
+            self._asked_at[about] = first_at, now
             if len(self._asked_at) > _ASKERS_KEPT:
                 del self._asked_at[next(iter(self._asked_at))]
         return now < first_at + patience_s

@@ -164,7 +164,9 @@ class HeldLedger:
     def is_routine(self, sender: NodeId, message: Replicate | KeptCheckpoint) -> bool:
         """Unless the message commits or changes a row of a primary, it concerns only this ledger."""
         ledger = self.ledger
-        if not (isinstance(self.role, Mirror) or ledger.header == ledger.committed_header):
+        if not isinstance(self.role, Mirror) and not (
+            ledger.header == ledger.committed_header and ledger.in_touch
+        ):
             return False
         if isinstance(message, Replicate):
             return not message.probe and ledger.is_routine(sender, message)
