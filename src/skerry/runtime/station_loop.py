@@ -46,8 +46,8 @@ class StationLoop:
         server_fd: int,
         workers: tuple[int, Callable[[], None]],
     ) -> None:
-        """Without `follow_up`, a step follows every message and alarm. `workers` is a descriptor that is readable when
-        other threads have results, and what takes those."""
+        """Without `follow_up`, a step follows every message and alarm. `workers` is a descriptor that is
+        readable when other threads have results, and what takes those."""
         feeds_of = by_descriptor(feeds)
         self._poller = Poller([radio.fileno(), server_fd, workers[0], *feeds_of])
         self._groups = [[(feed.inbox.drain, feed.take) for feed in group] for group in feeds_of.values()]
