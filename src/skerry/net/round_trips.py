@@ -1,14 +1,14 @@
-"""How long induct stations take to answer each other, and the waits that follow from that.
+"""How long stations take to answer each other, and the waits that follow from that.
 
 A station that repeated its requests at a fixed rate would send more of them the later the answers came, so
 slow disks or a shortage of processors would feed on themselves. Its waits follow the measured round trip.
 
-A packet between two induct stations carries a *stamp*, the time on its sender's clock. It also carries an
+A packet on the wire carries a *stamp*, the time on its sender's clock. It also carries an
 *echo*: the last stamp from the addressee, plus the time for which the sender has held that. So the age of an
 echo is one round trip, with its waits for both disks and both processors. A lost packet doesn't lengthen it.
 
-No right answer depends on any of this. Whoever takes unanswered questions for proof of silence must not use
-these waits, since that proof needs a fixed number of questions.
+No right answer depends on any of this. Whoever takes unanswered questions for proof of silence must not ask
+fewer because of these waits, since that proof needs a fixed number of questions.
 """
 
 import struct
@@ -26,7 +26,8 @@ _BACKLOG_S = 0.1  # after a pause, in which it reads the packets that have waite
 _FIRST_LEAP_S = 1.0  # a sample counts for this much, or for twice the last, so that a straggler does little
 _LONGEST_S = 4.0
 _REMEMBERED_S = 20.0
-_RECENT_KEPT = 0.75  # at each shorter sample
+_RECENT_KEPT = 0.75  # at each shorter round trip that has begun after the last sample
+_ROUNDING_S = 0.002
 _PEERS = 10  # so many share a ledger with a station
 
 _LEAST_REPEAT_S = 0.05
@@ -54,11 +55,13 @@ _UNKNOWN = _Estimate(0.0, 0.0, -inf)
 class RoundTrips:
     """One station's measurements. It goes by the median of its latest peers, so one bad link is ignored."""
 
-    def __init__(self) -> None:
-        self._now = 0.0
+    def __init__(self, least_peers: int = 1, *, sleeps: bool = False) -> None:
+        """It takes so many late peers to lengthen a wait. A node that `sleeps` can't tell a pause."""
+        self._sleeps = sleeps
+        self._now, self._started_at = 0.0, inf
         self._backlog_until = -inf
         self._held: dict[NodeId, tuple[int, float]] = {}  # each peer's last stamp, and when it came
-        self._estimates: dict[NodeId, _Estimate] = {}  # the least recent first
+        self._estimates = dict.fromkeys(range(2 * least_peers - 2), _UNKNOWN)  # by peer, the oldest first
         self._median: _Estimate | None = _UNKNOWN  # None if it has to be worked out again
 
     def repeat_s(self, unanswered_s: float = 0.0, peer: NodeId = NOBODY) -> float:
@@ -78,9 +81,9 @@ class RoundTrips:
         return self._usual().faded_s(self._now)
 
     def advance(self, now: float) -> None:
-        if self._now and now >= self._now + _PAUSE_S:
+        if self._now and not self._sleeps and now >= self._now + _PAUSE_S:
             self._backlog_until = now + _BACKLOG_S
-        self._now = now
+        self._now, self._started_at = now, min(self._started_at, now)
 
     def stamps_for(self, peer: NodeId) -> bytes:
         stamp, came_at = self._held.get(peer, (0, -inf))
@@ -97,12 +100,14 @@ class RoundTrips:
         if echo == _NO_ECHO:
             return
         age_ms = (self._stamp() - echo + _WRAP_MS // 2) % _WRAP_MS - _WRAP_MS // 2
+        if age_ms / 1000 > now - self._started_at + _ROUNDING_S:  # it echoes an earlier incarnation's clock
+            return
         before = self._estimates.pop(peer, _UNKNOWN)
-        sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * before.recent_s), _LONGEST_S)
-        recent_s, longest_s = (
-            max(sample_s, _RECENT_KEPT * before.recent_s),
-            max(sample_s, before.faded_s(now)),
-        )
+        last_s = self._usual().recent_s if before is _UNKNOWN and self._estimates else before.recent_s
+        sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * last_s), _LONGEST_S)
+        # The packets that a sync lets go come together, the one that has waited least last of all.
+        kept = _RECENT_KEPT if now - sample_s >= before.at - _ROUNDING_S else 1.0
+        recent_s, longest_s = max(sample_s, kept * before.recent_s), max(sample_s, before.faded_s(now))
         self._estimates[peer], self._median = _Estimate(recent_s, longest_s, now), None
         if len(self._estimates) > _PEERS:
             del self._estimates[next(iter(self._estimates))]
