@@ -87,6 +87,12 @@ def test_a_gap_and_the_time_that_was_read_go_by_the_stations_clocks(tmp_path, mo
     assert pruned_ms - 600_000 < min(to_ms, read_to_ms) <= max(to_ms, read_to_ms) <= file.now_ms() + 1
 
 
+@pytest.mark.parametrize("errors", [(0, 0, 1), (-1, 0, 0), (0, 0, 0, 1), (-1, 0, 0, 1), (0, 0, 1, 1), (0, 1)])
+def test_the_hubs_time_is_that_of_most_clocks_or_else_is_disputed(errors):
+    hub_time = HubTime.of([NOON + error * HOUR for error in errors])
+    assert hub_time.is_disputed if errors.count(1) == errors.count(0) else hub_time == (NOON, False)
+
+
 @pytest.mark.parametrize(
     ("errors", "is_read_on"), [((0, 1), False), ((-1, 0), False), ((0, 0, 1), True), ((-1, 0, 0), True)]
 )

@@ -17,6 +17,8 @@ from skerry.runtime.drivers.vda5050.relay import Relay
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import FACING_RAD, ON_A_NODE_M
 
+_BARRED_S = 10.0
+
 
 class WayOut:
     def __init__(self, relay: Relay, chart: Chart) -> None:
@@ -36,14 +38,19 @@ class WayOut:
 
     def begin_if_due(self, cell: Cell, goal: Cell, state: State, now: float) -> None:
         """Gives the relay the next order on the way from this closed cell to that open one."""
+        is_active = state.driving or state.is_held or self.relay.is_at_a_door(state)
+        self._rests_since = inf if is_active else min(self._rests_since, now)
         if self.is_under_way:
-            if any(point.cell in self._chart.paused for point in self._order.points[-1:]):
+            end = self._order.points[-1] if self._order.points else None
+            if end and end.facing_rad is None and now >= self._rests_since + _BARRED_S:
+                self._chart.avoid(self._chart.way(cell, goal, now)[1:2] or [goal], now)
+                self.on_lost()
+            elif end and end.cell in self._chart.paused:
                 self.on_lost()
             return
         if state.is_busy:
             self._give(())
             return
-        self._rests_since = inf if state.driving or state.is_held else min(self._rests_since, now)
         if now < self._rests_since + self.relay.speeds.stop_s:  # whoever comes towards it has to stop first
             return
         if points := self._next_points(cell, self._chart.way(cell, goal, now), state):

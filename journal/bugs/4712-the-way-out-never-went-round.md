@@ -1,0 +1,16 @@
+# 4712. The way out of a closed aisle never went round a stopped vehicle
+
+## How it showed
+It was found by the tester of closed aisles and grants. A loaded vehicle with a scanner stood for good behind a stopped one, in a closed aisle whose other lane was free.
+
+## Cause
+The fix of [4279](4279-a-turn-in-a-closed-aisle-was-whole.md) waited for each step to end. The plain order that it replaced had been cancelled when it got nowhere.
+
+## Fix
+A step at which the vehicle has stood for 10 s is cancelled, and the next way avoids that cell.
+
+## Test
+`test_the_way_out_of_a_closed_aisle_leads_round_a_stopped_vehicle`.
+
+## Cost
+None. A vehicle that is too near the other to turn still stands, since it doesn't back up there.
