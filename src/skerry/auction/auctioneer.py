@@ -187,6 +187,7 @@ class DefaultAuctioneer:
         self._open_if_put_off(now)
         self._end_unlisted_award(parcel)
         if parcel.awarded is not None:
+            self._bids.on_loaded()
             self._demand.loads.on_loaded(parcel.awarded, self._gossip.clock.at(now))
         if parcel.awarded is not None or not self._parcels:
             self._blockage.end()
@@ -270,7 +271,7 @@ class DefaultAuctioneer:
             self._open_if_put_off(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
-        self._watch_the_lateness(now)
+        self._watch_the_lateness(now, logical_now_s)
         if self._opened:
             self._check_epoch(changes, now)
             self._hold_auction(now, logical_now_s)
@@ -350,11 +351,11 @@ class DefaultAuctioneer:
         listed = self._slots.listed.values() if is_late or self._blockage.is_blocked else ()
         return not (self._calling or any(one.requires == requires for one in listed))
 
-    def _watch_the_lateness(self, now: float) -> None:
+    def _watch_the_lateness(self, now: float, logical_now_s: float) -> None:
         lateness, was_overloaded = self._lateness, self._lateness.is_overloaded
         lateness.observe(self._gossip.lateness_s, now)
         if lateness.is_busy:
-            self._admission.on_busy()
+            self._admission.on_busy(logical_now_s)
         if lateness.is_overloaded and not was_overloaded:
             self._recorder.count("auction_overloaded")
             if self._slots.listed and not self.fleet_halted(now):

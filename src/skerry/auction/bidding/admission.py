@@ -35,8 +35,8 @@ _LONGEST_TURN_S = 0.5
 """Or the stations of a very large site would list more slowly than they load."""
 _NO_BACKLOG = 1
 """So many parcels need not wait for a turn, since a busy fleet still keeps up with what arrives."""
-_CATCHING_UP = 3.0
-"""Turns are this many times as long once the fleet has been busy."""
+_BUSY_TURNS, _TURNS_HALVE_S = 3.0, 3.0
+"""Turns are this many times as long while the fleet is busy. They then shorten, as in TCP's slow start."""
 _UNTIED_TURNS = 3
 """A parcel that is listed without a claimant draws several bids, and every robot weighs it."""
 _OWN_UNCLAIMED = 2
@@ -61,7 +61,7 @@ class Admission:
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
         self._listed_s, self._backlog_s = 0.0, -inf
         self._turns = 1
-        self._is_catching_up = False
+        self._is_catching_up, self._busy_s = False, 0.0
         self._waiting = self._unlisted = 0
         self._belt_changed_s = 0.0
 
@@ -77,8 +77,8 @@ class Admission:
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
 
-    def on_busy(self) -> None:
-        self._is_catching_up = True
+    def on_busy(self, logical_now_s: float) -> None:
+        self._is_catching_up, self._busy_s = True, logical_now_s
 
     def would_be_overdue(self, logical_now_s: float) -> bool:
         """Whether lateness has held the belt back for longer than a fleet that stands still may list."""
@@ -117,7 +117,8 @@ class Admission:
         flood_s = self._tally.held_until_s(self._listed_s, self._turns)
         turn_s = self._turn_among_s(len(self._context.floor.induct_ids))
         if self._is_catching_up and self._unlisted > _NO_BACKLOG:
-            return max(flood_s, self._listed_s + _CATCHING_UP * (turn_s - self._listed_s))
+            turns = _BUSY_TURNS * 0.5 ** (max(0.0, self._listed_s - self._busy_s) / _TURNS_HALVE_S)
+            flood_s = max(flood_s, self._listed_s + turns * (turn_s - self._listed_s))
         return max(flood_s, min(self._starting_s, turn_s))
 
     def _has_room(self, logical_now_s: float) -> bool:

@@ -33,6 +33,8 @@ _LEAST_LEASE_S = 2.5
 """A bid with less than this left of its lease might lapse before the robot could renew it."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
+_REORDERS_A_LOADING, _MOST_REORDERS = 2, 6
+"""A station earns the first with each loading, and saves up to the second. So a backlog adds no records."""
 _IN_THE_BAY = 1e6
 """A robot that has a place comes before any that only says how long it has waited."""
 
@@ -44,6 +46,10 @@ class Bid(NamedTuple):
     precedence: float  # among those that have arrived
     robot: NodeId
     expiry: int
+
+    @property
+    def has_a_place(self) -> bool:
+        return self.precedence > _IN_THE_BAY / 2
 
 
 class BidsAhead:
@@ -67,6 +73,10 @@ class BidsAhead:
         self._open: dict[NodeId, Bid] = {}
         self._intents: dict[NodeId, RobotIntent] = {}  # from which those come
         self._to_pass_on: list[Claim] = []
+        self._reorders = _MOST_REORDERS
+
+    def on_loaded(self) -> None:
+        self._reorders = min(self._reorders + _REORDERS_A_LOADING, _MOST_REORDERS)
 
     def collect(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Works out each robot's next bid, for the calls of `best` and `tie` in this step."""
@@ -97,8 +107,8 @@ class BidsAhead:
         return not (self._damping.is_storm(logical_now_s) or (halted and all(halted)))
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
-        """Gives the next robot for each berth the parcel that it will be loaded with. The order of those
-        behind them would change again. It also ties the parcels that robots have given up."""
+        """Gives the next few robots the parcels that they will be loaded with, or only the surest of them if
+        it has few reorders left. It also ties the parcels that robots have given up."""
         arriving = [
             bid
             for intent in inbound
@@ -109,7 +119,12 @@ class BidsAhead:
         parcels = [claim for claim in self._parcels() if claim.round < LAST_COUNT]  # those not awarded
         behind, moved, given = {bid.robot for bid in arriving}, [], set[bytes]()
         rooms = {one.robot: max(1, min(one.bids, self._context.positions_of(one.robot))) for one in inbound}
-        soonest = sorted(arriving, reverse=True)[: self._context.equipment.berths]
+        equipment = self._context.equipment
+        soonest = sorted(arriving, reverse=True)[: equipment.berths + 1]
+        if self._reorders <= _MOST_REORDERS // 2:  # it is anybody's guess who will be next to join a line
+            soonest[1:] = [
+                bid for bid in soonest[1 : equipment.berths] if bid.has_a_place or not equipment.is_solid
+            ]
         for bid in [one for one in soonest for _ in range(rooms[one.robot])]:
             behind.discard(bid.robot)
             if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
@@ -117,14 +132,15 @@ class BidsAhead:
             if any(claim.requires for claim in self.first_claim(bid.robot)):
                 fitting = [claim for claim in fitting if claim.requires] or fitting
             together = [c for c in fitting if c.rank <= fitting[0].rank + TIE_S * TENTHS]
-            if self._context.equipment.is_fifo:
+            if equipment.is_fifo:
                 together = fitting[:1]
             # Its own parcel, or else that of the claimant that is farthest off.
             claim = min(together, key=lambda c: (c.robot != bid.robot, c.robot in behind, c.bid_key))
             parcels.remove(claim)
             if claim.robot != bid.robot:
-                if self._is_held_down(claim, logical_now_s):
+                if not self._reorders or self._is_held_down(claim, logical_now_s):
                     break
+                self._reorders -= 1
                 moved += self.first_claim(bid.robot, but=given)
                 self._enter(claim, bid, logical_now_s)
             given.add(claim.key)
