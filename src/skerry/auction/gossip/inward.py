@@ -6,8 +6,8 @@ records are not merged on the way, so the digests along the path stay equal to t
 own call, which the node overhears, is its acknowledgement. A parent that has no call to make for them, such
 as the root, acknowledges them by a call that names itself.
 
-In the end a node *releases* the records, which means that it merges and floods them. The root does so at its
-next tick. Any other node does so at once if no parent answers, or if its parent hands the records back.
+In the end a node *releases* the records, which means that it merges and floods them. The root does so with
+its next wave. Any other node does so at once if no parent answers, or if its parent hands the records back.
 """
 
 from math import inf
@@ -34,6 +34,8 @@ class Inward:
         self._parent, self._tries, self._retry_s = NOBODY, 0, inf
         self._passed: dict[bytes, NodeId] = {}
         """The last few records that this node is done with, and who took each over."""
+        self._wave = 0
+        """The one whose ways those took. By another's they may rightly come here again."""
         self._to_acknowledge: list[bytes] = []
         self._gathered: list[bytes] = []
 
@@ -46,6 +48,8 @@ class Inward:
             self.call_s = self._retry_s = logical_now_s
 
     def on_called(self, caller: NodeId, records: list[bytes], logical_now_s: float) -> None:
+        if self._wave != self._waves.number:
+            self._passed = {}
         for record in records[:MOST_IN_A_CALL]:
             if record not in self._passed:
                 self.carry(record, logical_now_s)
@@ -67,26 +71,32 @@ class Inward:
             self._retry_s = inf
             self.call_s = self.call_s if self._to_acknowledge else inf
 
-    def next_call(self, round_trip_s: float, logical_now_s: float) -> tuple[NodeId, list[bytes]]:
-        """Whom to call now, and with which records. More than fit in a call are worth their own flood."""
+    def next_call(self, most: int, round_trip_s: float, logical_now_s: float) -> tuple[NodeId, list[bytes]]:
+        """Whom to call now, and with which records."""
         is_stuck = self._tries >= _TRIES or self._waves.depth(logical_now_s) in (0, NO_DEPTH)
-        if self.waiting and (is_stuck or len(self.waiting) > MOST_IN_A_CALL):
+        if self.waiting and (is_stuck or len(self.waiting) > _MOST_GATHERED):
             self._gather(self.waiting, logical_now_s)
             self._to_acknowledge = (self._to_acknowledge + self.waiting)[:MOST_IN_A_CALL]
             self.waiting, self._retry_s = [], inf
         if self._to_acknowledge:
-            records, self._to_acknowledge, self.call_s = self._to_acknowledge, [], self._retry_s
+            records, self._to_acknowledge, self.call_s = self._to_acknowledge[:most], [], self._retry_s
             return self._me, records
+        self._take_wave()
         self._parent = self._waves.parent(self._tries // _TRIES_A_PARENT)
         self._tries += 1
         self.call_s = self._retry_s = logical_now_s + _RETRY_ROUND_TRIPS * round_trip_s
-        return self._parent, self.waiting
+        return self._parent, self.waiting[:most]
 
     def release(self) -> list[bytes]:
         records, self._gathered, self.release_s = self._gathered, [], inf
         return records
 
+    def _take_wave(self) -> None:
+        if self._wave != self._waves.number:
+            self._wave, self._passed = self._waves.number, {}
+
     def _gather(self, records: list[bytes], until_s: float) -> None:
+        self._take_wave()
         for record in records:
             self._remember(record, NOBODY)
         self._gathered += records
