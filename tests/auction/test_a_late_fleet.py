@@ -1,5 +1,7 @@
 """The auction writes less while the fleet is late, and catches up when it no longer is."""
 
+from itertools import pairwise
+
 import pytest
 
 from skerry.auction.bidding.lateness import Lateness
@@ -87,6 +89,32 @@ def test_a_stations_own_waits_count_but_one_pause_does_not(waits_s: list[float],
         lateness.observe(0.0, now)
         judged.append(lateness.is_late)
     assert any(judged) == is_late
+
+
+def test_a_backlog_is_listed_in_turns_and_only_with_bids_just_after_the_fleet_was_late() -> None:
+    rig = hall(10, 20, halted=False)
+    run_late(rig, 4)
+    rig.offer(*(f"p{number}" for number in range(20)))
+    while not rig.tasks:
+        rig.run(TICK_S)
+    assert len(listed(rig)) == 1
+    rig.run(4)
+    assert len(listed(rig)) == len(rig.agreed()) == 4
+    rig.run(10)
+    assert len(listed(rig)) == 20
+
+
+def test_robots_that_keep_overtaking_each_other_cause_only_a_few_records() -> None:
+    rig = hall(3, 6, halted=False)
+    rig.offer("a")
+    rig.run(2)
+    names = []
+    for turn in range(20):
+        for robot in (0, 1):
+            rig.place(robot, 3 + 3 * ((robot + turn) % 2), halted=False)
+        rig.run(2)
+        names.append(rig.view(INDUCT)["a"])
+    assert 2 <= sum(one != other for one, other in pairwise(names)) <= 6
 
 
 def test_a_parcel_that_is_given_up_goes_to_another_robot_with_no_bid_and_no_review() -> None:

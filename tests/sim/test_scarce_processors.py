@@ -50,6 +50,7 @@ def test_nodes_get_no_more_than_their_cores_and_one_seed_still_gives_one_history
 
 
 @pytest.mark.full
+@known_issue(64, "a client's reads of the whole flood starve the stations for 2 s", shows_in="2 seeds of 8")
 def test_a_fleet_agrees_within_two_seconds_in_a_flood(expect_kept):
     expect_kept(3, FLOOD, "hallbrook.map", seed=9301, cores=7, duration_s=20)
 

@@ -125,7 +125,9 @@ class DefaultAuctioneer:
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
         starting_s = 2 * self._first_listing_s - FIRST_TIME_S
-        self._admission = Admission(context, self._table, self._gossip, self._config.bidding, starting_s)
+        self._admission = Admission(
+            context, self._table, self._gossip, self._config.bidding, self._lateness, starting_s
+        )
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -271,7 +273,7 @@ class DefaultAuctioneer:
             self._open_if_put_off(now)
         changes = self._table.take_changes()
         self._started = min(self._started, now)
-        self._watch_the_lateness(now, logical_now_s)
+        self._watch_the_lateness(now)
         if self._opened:
             self._check_epoch(changes, now)
             self._hold_auction(now, logical_now_s)
@@ -351,11 +353,9 @@ class DefaultAuctioneer:
         listed = self._slots.listed.values() if is_late or self._blockage.is_blocked else ()
         return not (self._calling or any(one.requires == requires for one in listed))
 
-    def _watch_the_lateness(self, now: float, logical_now_s: float) -> None:
+    def _watch_the_lateness(self, now: float) -> None:
         lateness, was_overloaded = self._lateness, self._lateness.is_overloaded
         lateness.observe(self._gossip.lateness_s, now)
-        if lateness.is_busy:
-            self._admission.on_busy(logical_now_s)
         if lateness.is_overloaded and not was_overloaded:
             self._recorder.count("auction_overloaded")
             if self._slots.listed and not self.fleet_halted(now):

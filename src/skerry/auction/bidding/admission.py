@@ -21,6 +21,7 @@ from math import inf
 
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.flood_tally import LISTINGS_A_SECOND, FloodTally
+from skerry.auction.bidding.lateness import Lateness
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.model.node_names import NOBODY
@@ -37,6 +38,9 @@ _NO_BACKLOG = 1
 """So many parcels need not wait for a turn, since a busy fleet still keeps up with what arrives."""
 _BUSY_TURNS, _TURNS_HALVE_S = 3.0, 3.0
 """Turns are this many times as long while the fleet is busy. They then shorten, as in TCP's slow start."""
+_ONLY_TIED_S = 6.0
+"""For so long after the fleet was busy, a station lists only the first parcel of a kind without a bid."""
+_FALTERING_TURN_S = 3.0
 _UNTIED_TURNS = 3
 """A parcel that is listed without a claimant draws several bids, and every robot weighs it."""
 _OWN_UNCLAIMED = 2
@@ -50,6 +54,7 @@ class Admission:
         table: ClaimTable,
         publisher: Publisher,
         config: BiddingConfig,
+        lateness: Lateness,
         starting_s: float,
     ) -> None:
         """The fleet counts as just started until the logical time `starting_s`. Listing begins half way."""
@@ -58,6 +63,7 @@ class Admission:
         self._context = context
         self._table = table
         self._config = config
+        self._lateness = lateness
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
         self._listed_s, self._backlog_s = 0.0, -inf
         self._turns = 1
@@ -68,6 +74,8 @@ class Admission:
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
+        if self._lateness.is_busy:
+            self._is_catching_up, self._busy_s = True, logical_now_s
         listing = self._table.listings.get(self._induct)
         self._unlisted = waiting - (listing.count if listing else 0)
         if self._unlisted <= 0:  # nothing is left of what piled up
@@ -76,9 +84,6 @@ class Admission:
                 self._starting_s = -inf
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
-
-    def on_busy(self, logical_now_s: float) -> None:
-        self._is_catching_up, self._busy_s = True, logical_now_s
 
     def would_be_overdue(self, logical_now_s: float) -> bool:
         """Whether lateness has held the belt back for longer than a fleet that stands still may list."""
@@ -107,19 +112,23 @@ class Admission:
         claims = (claim for claim in listing.in_order() if claim.robot != NOBODY)
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
             return False
+        if alike and not has_bid and logical_now_s < self._busy_s + _ONLY_TIED_S:
+            return False
         most_unclaimed = self._config.most_unclaimed
         if has_bid or sum(claim.robot == NOBODY for claim in alike) < min(_OWN_UNCLAIMED, most_unclaimed):
             return True
         return sum(listing.unclaimed for listing in self._table.listings.values()) < most_unclaimed
 
     def _paced_until_s(self) -> float:
-        """For any parcel, in a flood or just after a fleet's start."""
-        flood_s = self._tally.held_until_s(self._listed_s, self._turns)
+        """For any parcel, in a flood, after lateness, or just after a fleet's start."""
+        backlog_s = self._tally.held_until_s(self._listed_s, self._turns)
         turn_s = self._turn_among_s(len(self._context.floor.induct_ids))
         if self._is_catching_up and self._unlisted > _NO_BACKLOG:
             turns = _BUSY_TURNS * 0.5 ** (max(0.0, self._listed_s - self._busy_s) / _TURNS_HALVE_S)
-            flood_s = max(flood_s, self._listed_s + turns * (turn_s - self._listed_s))
-        return max(flood_s, min(self._starting_s, turn_s))
+            backlog_s = max(backlog_s, self._listed_s + turns * (turn_s - self._listed_s))
+        if backlog_s > -inf and self._lateness.is_faltering:
+            backlog_s = max(backlog_s, self._listed_s + _FALTERING_TURN_S)
+        return max(backlog_s, min(self._starting_s, turn_s))
 
     def _has_room(self, logical_now_s: float) -> bool:
         is_full = sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed

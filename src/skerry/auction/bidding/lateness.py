@@ -17,6 +17,7 @@ _LONGEST_SAMPLE_S = 1.0
 _BUSY_S, LATE_S, _OVERLOADED_S = 0.7, 1.5, 3.0
 _MOST_S = 2 * _OVERLOADED_S
 """However late the fleet has been, the station knows within seconds that it has caught up."""
+_SLOW_STEP_S = 0.05
 _RELIEF = 0.7
 """The fleet stays late until the average has fallen to this share of what made it so."""
 
@@ -25,6 +26,8 @@ class Lateness:
     def __init__(self) -> None:
         self.is_late = self.is_overloaded = False
         self.mean_s = 0.0
+        self.is_faltering = False
+        """Whether a shortage may just have begun. It is too unsure to hold back anything but a backlog."""
         self.alarm_at = inf
         """When the station last asked to be stepped."""
         self._observed_at = inf
@@ -42,5 +45,6 @@ class Lateness:
         elapsed_s, self._observed_at = min(max(0.0, now - self._observed_at), _LONGEST_SAMPLE_S), now
         late_s = min(fleet_s + 2 * self._own_s, _MOST_S)
         self.mean_s = late_s + (self.mean_s - late_s) * exp(-elapsed_s / _AVERAGE_S)
+        self.is_faltering = fleet_s >= _BUSY_S or self._last_own_s >= _SLOW_STEP_S
         self.is_late = self.mean_s >= LATE_S * (_RELIEF if self.is_late else 1.0)
         self.is_overloaded = self.is_late and (self.is_overloaded or self.mean_s >= _OVERLOADED_S)

@@ -101,8 +101,8 @@ class Selection:
         if not claim.is_withdrawn or is_new or claim.requires:
             return 0.0
         if not self._halted:
-            turn_s = min(_UNHURRIED_BACKOFFS * self.backoff_s(cost_s), self._longest_backoff_s)
-            return max(self._damping.hold_down_s, crossing_s(self._context.floor)) + _RETIE_S + turn_s
+            spread_s = max(self._damping.hold_down_s, crossing_s(self._context.floor))
+            return spread_s + _RETIE_S + self._unhurried_s(cost_s)
         return self._damping.hold_down_s if self._damping.is_storm(logical_now_s) else 0.0
 
     def fits(self, parcel: Claim) -> bool:
@@ -175,6 +175,10 @@ class Selection:
         )
         return max(waits_s, default=0.0)
 
+    def _unhurried_s(self, cost_s: float) -> float:
+        """What a bid waits beyond its back-off, unless a new parcel's allocation depends on it."""
+        return min(_UNHURRIED_BACKOFFS * self.backoff_s(cost_s), self._longest_backoff_s)
+
     def _winnable(self, trips: Trips) -> list[NodeId]:
         """The stations with a parcel that is unclaimed, or whose claim the robot may be able to beat."""
         listings = self._table.listings.items()
@@ -227,5 +231,7 @@ class Selection:
         theirs_s = weakest.remaining_s(self._now_s)
         stuck = weakest.halted and self._now_s > self._halted_s + _RESTART_GRACE_S
         if stuck or theirs_s > cost_s + self.margin_s(theirs_s):
-            return Choice(weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s))
+            return Choice(
+                weakest, self.tradable_from_s(weakest) + self.backoff_s(cost_s) + self._unhurried_s(cost_s)
+            )
         return None
