@@ -42,3 +42,7 @@ Listing nothing for 2 s after any save, with that slower pace, kept it in 6 of 6
 
 ## Attempt to break it
 A tester read the rule and tried small bursts, and found no hole.
+
+## Narrowed again
+On priced processors the breaches come 5 s after the flood, when the client reads all its tasks and each station gets a turn only three times a second.
+[A late fleet is now told less](../4520-a-late-fleet-is-told-less.md). The test's seed had 35 breaches and a longest disagreement of 3.1 s. Seeds 9301 to 9308 now have 1.2 to 2.1 s, and two of them break the promise, for one or two parcels that a starved station learns late.

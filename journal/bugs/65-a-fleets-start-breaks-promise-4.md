@@ -20,3 +20,6 @@ A parcel that is saved in a large fleet's first six seconds is auctioned that mu
 
 ## What was tried and failed
 Nothing.
+
+## The rest
+Stations now [list nothing while the fleet is late](../4520-a-late-fleet-is-told-less.md), however long its start takes. On priced processors, `tests/sim/test_scarce_processors.py` had 22 breaches of promise 4, and has none.

@@ -37,3 +37,7 @@ With deep belts, a parcel is allocated later, as the table shows. The head of ea
 
 ## What was tried and failed
 Holding listings back while frames are late did not help.
+
+## The rest
+Stations now [list nothing while the fleet is late](../4520-a-late-fleet-is-told-less.md), and take out what they had listed. The run of `tests/sim/test_scarce_processors.py` had 388 breaches of promise 4, and has 6, all before the merge.
+That fleet is overloaded throughout, so it has no table to merge. A fleet that is prompt until its merge still has to learn up to 450 records.
