@@ -45,8 +45,6 @@ _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.4
 """Loading mostly begins within this time, even while the station is saving a burst."""
-_LONGEST_UNTOLD_S = 2.0
-"""In a late fleet an award is over before its news has spread, unless it lasts as long as this."""
 _TICK_S = 0.001
 _READMIT_EVERY_S = 0.05
 _REORDER_EVERY_S = 0.2
@@ -234,7 +232,7 @@ class DefaultAuctioneer:
         self._recorder.count("awards")
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
-        untold_s = min(_UNTOLD_AWARD_S + 2 * self._lateness.mean_s, _LONGEST_UNTOLD_S)
+        untold_s = _UNTOLD_AWARD_S + 2 * self._lateness.mean_s
         parcel.awarded, parcel.untold_until = robot, min(parcel.untold_until, now + untold_s)
         self._list_at = min(self._list_at, parcel.untold_until)
         self._demand.on_served(robot, logical_now_s)
@@ -386,6 +384,8 @@ class DefaultAuctioneer:
             parcel, listed = self._parcels[task], self._slots.listed.get(task)
             if parcel.awarded is not None and now < parcel.untold_until:
                 self._list_at = min(self._list_at, parcel.untold_until)
+            elif parcel.awarded is not None and listed is None and self._lateness.is_overloaded:
+                self._list_at = min(self._list_at, now + _UNTOLD_AWARD_S)
             elif listed is not None:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
             else:
