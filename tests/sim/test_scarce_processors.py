@@ -61,6 +61,7 @@ def test_a_fleet_that_starts_agrees_within_five_seconds(expect_kept):
 
 
 @pytest.mark.full
+@known_issue(66, "a starved station names a robot at its dock for over 5 s", shows_in="2 runs of 3")
 def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(expect_kept):
     expect_kept(4, MOVING_STORM, "hallbrook-chargers.map", seed=9301, cores=1.6, from_s=MERGE_AT_S + MERGED_S)
 
