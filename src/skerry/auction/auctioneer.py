@@ -125,7 +125,9 @@ class DefaultAuctioneer:
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
         starting_s = 2 * self._first_listing_s - FIRST_TIME_S
-        self._admission = Admission(context, self._table, self._gossip, self._config.bidding, starting_s)
+        self._admission = Admission(
+            context, self._table, self._gossip, self._config.bidding, self._lateness, starting_s
+        )
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -187,6 +189,7 @@ class DefaultAuctioneer:
         self._open_if_put_off(now)
         self._end_unlisted_award(parcel)
         if parcel.awarded is not None:
+            self._bids.on_loaded()
             self._demand.loads.on_loaded(parcel.awarded, self._gossip.clock.at(now))
         if parcel.awarded is not None or not self._parcels:
             self._blockage.end()
@@ -353,8 +356,6 @@ class DefaultAuctioneer:
     def _watch_the_lateness(self, now: float) -> None:
         lateness, was_overloaded = self._lateness, self._lateness.is_overloaded
         lateness.observe(self._gossip.lateness_s, now)
-        if lateness.is_busy:
-            self._admission.on_busy()
         if lateness.is_overloaded and not was_overloaded:
             self._recorder.count("auction_overloaded")
             if self._slots.listed and not self.fleet_halted(now):
