@@ -70,6 +70,21 @@ def test_a_ledger_on_slow_disks_sends_little_more_than_on_quick_ones(prompt, syn
     assert late["Replicate"] <= times * prompt["Replicate"]
 
 
+def test_no_ledger_moves_after_every_disk_has_stalled_together():
+    class Stall(Failpoints):
+        def sync_ms(self, node):
+            now = simulation.timeline.now
+            return int(1000 * (45 - now + random.uniform(0, 2))) if 20 <= now < 45 else 1
+
+    random, simulation = (
+        Random(1),
+        Simulation(fleet_setup_of(ROWS, LOAD), STRATEGY, MemoryWriter, None, Stall()),
+    )
+    simulation.run(0)
+    assert simulation.writer.counters["generation_formed"] == 8
+    assert not simulation.writer.history().of(events.Refuse)
+
+
 def test_late_chutes_are_not_taken_for_silent_ones(prompt):
     late, after = messages(chute_s=1.5)
     assert late["KeepCheckpoint"] <= 2 * prompt["KeepCheckpoint"]
