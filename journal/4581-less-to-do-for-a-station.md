@@ -47,11 +47,11 @@ This is one run with timers round the node's calls, in ms a second.
 | | |
 | --- | --- |
 | 5.5 turns, with the auction's steps that go with them | 4.1 |
-| 20 messages of the wire, and their answers | 4.6 |
-| other steps of the auction, and the dock | 2.5 |
+| 20 messages of the wire, and their answers | 4.7 |
+| other steps of the auction, and the dock | 2.4 |
 | the threads that sync | 2.7 |
 | HTTP, the loop and the kernel | 4.5 |
 
 Only fewer commits, or a ledger with C types throughout, would take much of that away. The first changes the protocol, and the second would stop the tests that plant bugs in it.
 
-One kind of message does grow with the square of a loaded site: a chute that is full or busy tells every induct station so, every 5 s. That is a twentieth of a station's wake-ups' cost in three halls, and would be a fifth in sixteen. An idle site sends none. A longer period would delay a restarted station's news of full chutes, so it was left.
+One kind of message does grow with the square of a loaded site: a chute that is full or busy tells every induct station so, every 5 s. We estimate that at 3% of a station's time in three halls, and 15% in sixteen. An idle site sends none. A longer period would delay a restarted station's news of full chutes, so it was left.

@@ -21,6 +21,9 @@ six-halls.toml also stopped saving on a quiet host, so a busy host is not the ca
 - A robot of a run syncs on a thread that goes before all robots' logic, so it gives its turn at the disk back sooner (`tests/process/test_sync_priority.py`).
 - A node whose alarms ring late sends and repairs less (`tests/auction/test_strain.py`).
 
+## The stations' part
+A late ledger repeated itself many times over. [Journal 4582](../4582-a-late-ledger.md) has eight causes and their cures, and `tests/sim/test_late_stations.py` tests them.
+
 ## What is still open
 - On a host that took 12 of the 32 cores away, six-halls.toml still stopped saving, with threads of every kind waiting for a turn at the disk.
 - After 30 s on under half of its cores, three-seasons.toml went on saving, but had not caught up 50 s later.
