@@ -42,10 +42,20 @@ In a prompt fleet, 98% of the nodes had a name after 0.43 s at p90, and the last
 It now sends up to four, and a neighbour that hears the same old digest twice always pushes. Three seasons' latency went from 0.44, 0.62 and 0.85 s at p50, p90 and p99 to 0.38, 0.54 and 0.72 s. Steps stayed at 11.1 a second.
 
 ## Sixteen halls, and nodes that return
-**We did not run either, so these causes are inferred.** [Sixteen halls](3160-sixteen-halls-again.md) are several ticks across, so rules 2 and 3 applied there. Any hiccup could add a root, and none went away. That fits a cost that rises in steps at a constant load, and agreement that gets later with it.
+**The cause in sixteen halls is inferred, and was not run.** [Sixteen halls](3160-sixteen-halls-again.md) are several ticks across, so rules 2 and 3 applied there. Any hiccup could add a root, and none went away. That fits a cost that rises in steps at a constant load, and agreement that gets later with it.
 `test_a_site_that_waves_take_over_a_second_to_cross_has_one_root` shows the lasting second root on a chain of 100 robots. Nothing is bounded in hops below 254, except reports, which need a station within 24.
 
-In a replay of season.toml in which an eighth of the nodes restarted at once, steps doubled for two seconds and were then as before. So a [return](3161-a-floor-machine.md) does not flood the air for long by itself. It probably began the trap above, with the backlog that its stations listed.
+In a replay of season.toml in which an eighth of the nodes restarted at once, steps doubled for two seconds and were then as before. So a [return](3161-a-floor-machine.md) does not flood the air for long by itself.
+**But on nine machines, with the first version of this design, a return still doubled the frames for good.** Listings rose from 17 to 30 a second at that moment. The likely cause is that stations which have just returned know of no bids ahead, so their parcels are open, and each listing and each bid is a flood.
+The replay shows what that costs on a fleet that is not short of processors. With 25 more floods a second, a node of season.toml sent 26 frames a second and not 8, which is within its allowance.
+
+| allowance of a prompt node, with those floods | frames a second | latency p50; p99, s |
+| --- | --- | --- |
+| **50 steps a second** | 26.5 | 0.29; 0.54 |
+| 20 | 19.8 | 0.66; 1.22 |
+| 12 | 14.9 | 1.08; 2.04 |
+
+So a tighter allowance buys few frames with much time, and floods have to be rare at their source.
 
 ## What failed
 - **Patience and pacing without the second call.** Overdue records were still flooded 6 to 11 times a second, which kept the processors full, and so kept records overdue.
@@ -53,8 +63,10 @@ In a replay of season.toml in which an eighth of the nodes restarted at once, st
 - **Resting for 30 times the lateness after each question.** With a quick measure that is seconds, and some nodes were never repaired.
 - **The beacon in the wave's own frame.** Prompt, the longer frames collide: steps rose from 9.5 to 12, and latency from 0.25 to 0.32 s. Late, it saved a tenth of the frames and no time.
 - **A mean of lateness over the last ten frames.** Waves are few when late, so the fleet took itself for late long after. The mean is now over time.
+- **No early beacon in a wave's step.** It saved 0.6 steps a second, and cost as much in frames that no longer collided.
+- **Slowing every repair by the lateness.** In a flood of tasks, three robots behind a weak link then lacked a claim for 2.4 s. Questions now have an allowance too, and a weak link waits only as long as frames take.
 - **Beacons every 0.45 s.** They save one step a second and a quarter of the frames heard. But nearly all then leave in a wave's step, and much of that saving is adverts lost in collisions. We had no time to judge the belt wait, and kept 0.33 s.
 
 ## What it costs
 Where hops are slow and processors are not short, floods were quicker. With 30 ms a hop, season.toml took 30 steps a second and 1.1 s at p50 before, and now takes 14 steps and 1.3 s, or 2.5 s at p99 where it took 1.5 s.
-At protocol level 1 hellos have no marks, so the root leaves out no ticks.
+At protocol level 1 hellos have no marks, so the root leaves out no ticks. Beside 0.5.0's gossip on half of the nodes, a line of eleven that lost 30% of its frames agreed within 0.25 s on eight seeds.

@@ -1,5 +1,7 @@
 """Promise 3 where one poor link is all that joins a station to its group."""
 
+import pytest
+
 from skerry.auction import STRATEGY
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.promises.agreement import check_steady
@@ -19,9 +21,11 @@ nodes = ["induct-1"]
 for_s = 4"""
 
 
-def test_a_station_catches_up_in_time_over_one_poor_link():
+@pytest.mark.full
+@pytest.mark.parametrize("first", range(0, 400, 100))
+def test_a_station_catches_up_in_time_over_one_poor_link(first):
     """The robot stands at the edge of both induct stations' range. Bug 2772 showed in one seed of 25."""
-    for seed in range(400):
+    for seed in range(first, first + 100):
         setup = fleet_setup_of(["E...............E", "S................"], f"seed = {seed}{TOML}{FROZEN}")
         setup.start_cells = [8]
         (simulation := Simulation(setup, STRATEGY, MemoryWriter)).start()
