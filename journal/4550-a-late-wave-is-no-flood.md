@@ -46,8 +46,11 @@ It now sends up to four, and a neighbour that hears the same old digest twice al
 `test_a_site_that_waves_take_over_a_second_to_cross_has_one_root` shows the lasting second root on a chain of 100 robots. Nothing is bounded in hops below 254, except reports, which need a station within 24.
 
 In a replay of season.toml in which an eighth of the nodes restarted at once, steps doubled for two seconds and were then as before. So a [return](3161-a-floor-machine.md) does not flood the air for long by itself.
-**But on nine machines, with the first version of this design, a return still doubled the frames for good.** Listings rose from 17 to 30 a second at that moment. The likely cause is that stations which have just returned know of no bids ahead, so their parcels are open, and each listing and each bid is a flood.
-The replay shows what that costs on a fleet that is not short of processors. With 25 more floods a second, a node of season.toml sent 26 frames a second and not 8, which is within its allowance.
+**But on nine machines, with the first version of this design, a return still doubled the frames for good.** Listings rose from 17 to 30 a second at that moment. **We did not find the cause.**
+Our guess was floods of open listings from the stations that had returned. But in two whole simulations of season.toml, in which 8 stations and 140 robots returned together, frames rose from 9 to 14 or 17 a second and were back within 5 s. Sending open listings by the wave while floods are thick changed nothing on one seed and saved a tenth of those frames on the other, and was not kept.
+What the simulator lacks is an air that lags, and a machine whose nodes alone are late. An eighth of the neighbours hardly moves the mean of the marks, yet nearly every way to the root has such nodes. That is the next thing to try.
+
+The replay shows what floods cost on a fleet that is not short of processors. With 25 more floods a second, a node of season.toml sent 26 frames a second and not 8, which is within its allowance.
 
 | allowance of a prompt node, with those floods | frames a second | latency p50; p99, s |
 | --- | --- | --- |
