@@ -48,7 +48,7 @@ It now sends up to four, and a neighbour that hears the same old digest twice al
 In a replay of season.toml in which an eighth of the nodes restarted at once, steps doubled for two seconds and were then as before. So a [return](3161-a-floor-machine.md) does not flood the air for long by itself.
 **But on nine machines, with the first version of this design, a return still doubled the frames for good.** Listings rose from 17 to 30 a second at that moment. **We did not find the cause.**
 Our guess was floods of open listings from the stations that had returned. But in two whole simulations of season.toml, in which 8 stations and 140 robots returned together, frames rose from 9 to 14 or 17 a second and were back within 5 s. Sending open listings by the wave while floods are thick changed nothing on one seed and saved a tenth of those frames on the other, and was not kept.
-What the simulator lacks is an air that lags, and a machine whose nodes alone are late. An eighth of the neighbours hardly moves the mean of the marks, yet nearly every way to the root has such nodes. That is the next thing to try.
+Nor is it one late machine. With an eighth of the nodes stepping only every 0.5 s, the replay still sent 8 frames a second, though its latency rose to 0.9 s at p50. What the simulator lacks is an air that lags more as it carries more, and that is the next thing to try.
 
 The replay shows what floods cost on a fleet that is not short of processors. With 25 more floods a second, a node of season.toml sent 26 frames a second and not 8, which is within its allowance.
 
