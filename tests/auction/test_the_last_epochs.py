@@ -19,7 +19,7 @@ def test_the_auction_starts_afresh_only_once(dock_steps, seed):
     set_epoch(rig, LAST_COUNT - 50)
     fresh_starts, before_s = [], 0.0
     on_the_link = {station: [], robot: []}
-    while rig.now < 20:
+    while rig.now < 60:
         rig.run(STEP_S)
         for writer, reader in [] if dock_steps is None else [(station, robot), (robot, station)]:
             on_the_link[writer].append(writer.participant.dock_sync(writer.now))

@@ -29,7 +29,7 @@ HANDLING_S = 3.0
 class Vehicles:
     def __init__(self):
         self.now, self.sent, self.used = 0.0, [], {}
-        self.has_lifted = False
+        self.has_lifted = self.has_lapsed = False
         self._random, self._unanswered = Random(0), []
 
     def context(self, node):
@@ -75,4 +75,6 @@ class Vehicles:
                 return Confirmed(signal.nonce)
             case RollCall():
                 return Used(signal.nonce, self.used.get(robot, ()))
-        return Ended(signal.nonce, True) if self.has_lifted else Begun(signal.nonce)
+        if self.has_lifted or self.has_lapsed:
+            return Ended(signal.nonce, self.has_lifted)
+        return Begun(signal.nonce)

@@ -7,9 +7,9 @@ import pytest
 from skerry.model.ports import Transfer
 from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer.hardware import STALE_S
-from skerry.transfer.interlock import Go
+from skerry.transfer.interlock import Ended, Go, seal
 from tests.runtime.transfer_site import Memory
-from tests.transfer.scripted_vehicles import HANDLING_S, Vehicles
+from tests.transfer.scripted_vehicles import EJECT, HANDLING_S, Vehicles
 from tests.transfer.test_stations import P, Sensing, lifting
 
 
@@ -59,6 +59,28 @@ def test_a_vehicle_that_was_not_asked_does_not_count_as_silent_when_something_pa
         assert chute.result("P") is Transfer.IN_DOUBT
         link.wait(chute, 0.25)
     link.wait(chute, 1.0)
+    assert chute.result("P") is Transfer.MOVED
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_count_delivers_nothing_while_the_vehicles_last_word_is_that_the_parcel_has_not_moved(has_begun):
+    """Bug 4714. Its hold has lapsed before the drop, or it says so in the very instant of its `Begun`."""
+    link = Vehicles()
+    chute = link.chute(gate := Sensing())
+    assert not chute.take("P", 0)
+    link.deliver(chute)
+    assert chute.take("P", 0)
+    link.has_lapsed = not has_begun
+    link.deliver(chute)
+    link.has_lapsed = True
+    if has_begun:
+        assert chute.on_signal(seal(Ended(link.sent[-1].nonce, False), link.context(0), EJECT), link.now)
+    gate.passed.add("P")
+    for _ in range(80):  # the vehicle says no more
+        assert chute.result("P") is not Transfer.MOVED
+        link.wait(chute, 0.25)
+    link.has_lifted = True
+    link.deliver(chute)
     assert chute.result("P") is Transfer.MOVED
 
 

@@ -282,7 +282,7 @@ class StationEnd:
             return False
         is_heard = self.now < order.said_begun_at + HOLD_S
         went_on = order.said_begun_at > order.passed_at + self._context.handling_s + _ENDS_WITHIN_S
-        return is_heard or went_on or order.said_unmoved_at > order.said_begun_at > -inf
+        return is_heard or went_on or order.state is OrderState.LAPSED
 
     def is_abandoned(self, order: _Order) -> bool:
         """Its vehicle has finished the pick, or has long given no sign of one. An empty deck counts as the
