@@ -130,3 +130,27 @@ def test_a_parcel_that_is_given_up_goes_to_another_robot_with_no_bid_and_no_revi
     rig.run(3)
     assert rig.agreed()["a"] != leaving.me
     assert rig.counts["reviews_for_bids"] <= reviews + 1  # the new claimant's
+
+
+def test_a_claim_that_lapses_for_a_late_heartbeat_draws_no_bid() -> None:
+    rig = hall(*range(20, 90, 5), halted=False)
+    rig.offer("a")
+    rig.run(15)
+    claims, far = rig.agreed(), range(7, 14)
+    rig.split(far)
+    while rig.view(far[0]):
+        rig.run(TICK_S)
+    rig.run(2)
+    assert not any(map(rig.view, far))
+    rig.split(())
+    rig.run(2)
+    assert rig.agreed() == claims
+
+
+def test_a_crashed_robots_parcel_gets_another_soon_after_its_lease() -> None:
+    rig = hall(*range(20, 90, 5), halted=False)
+    rig.offer("a")
+    rig.run(6)
+    (crashed := rig.members[rig.agreed()["a"]]).running = False
+    rig.run(LEASE_S + 2)
+    assert rig.agreed()["a"] != crashed.me

@@ -108,7 +108,7 @@ class BidsAhead:
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Gives the next few robots the parcels that they will be loaded with, or only the surest of them if
-        it has few reorders left. It also ties the parcels that robots have given up."""
+        it has few reorders left. It also ties the parcels that have lost their claimants."""
         arriving = [
             bid
             for intent in inbound
@@ -144,7 +144,7 @@ class BidsAhead:
                 moved += self.first_claim(bid.robot, but=given)
                 self._enter(claim, bid, logical_now_s)
             given.add(claim.key)
-        moved += [claim for claim in parcels if claim.is_withdrawn]
+        moved += filter(self._table.is_reopened, parcels)
         self.pass_on(moved, inbound, logical_now_s)
 
     def first_claim(self, robot: NodeId, but: Container[bytes] = ()) -> list[Claim]:

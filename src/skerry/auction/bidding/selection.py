@@ -30,6 +30,7 @@ _LATE_BACKOFFS = 2.0
 """For each second by which the fleet is more than late, a bid waits for so many of the longest back-offs."""
 _RETIE_S = 1.5
 """A station's tie reaches the robots within this time."""
+_LATE_CROSSINGS = 4.0
 _UNHURRIED_BACKOFFS = 8.0
 """So far apart, the first bid is heard before the other robots spend a review on theirs."""
 _RESTART_GRACE_S = 2.0
@@ -94,15 +95,16 @@ class Selection:
         return usual_s + _LATE_BACKOFFS * beyond_s * self._longest_backoff_s
 
     def left_alone_s(self, claim: Claim, cost_s: float, logical_now_s: float) -> float:
-        """How long a parcel that a robot has given up is left to its station, which may tie it to another
-        with one record. In a storm the withdrawal is at least left to spread. A new parcel can't wait, and
-        few robots could bid for a special one."""
+        """How long a parcel that has lost its claimant is left to its station, which may tie it to another
+        with one record. A claim that has lapsed for a late heartbeat also comes back meanwhile. In a halt the
+        news is only left to spread in a storm. A new parcel can't wait, and few robots fit a special one."""
         is_new = logical_now_s < claim.rank / TENTHS + self._config.stale_s
-        if not claim.is_withdrawn or is_new or claim.requires:
+        if is_new or claim.requires or not self._table.is_reopened(claim):
             return 0.0
         if not self._halted:
             spread_s = max(self._damping.hold_down_s, crossing_s(self._context.floor))
-            return spread_s + _RETIE_S + self._unhurried_s(cost_s)
+            late_s = _LATE_CROSSINGS * self._publisher.lateness_s
+            return spread_s + late_s + _RETIE_S + self._unhurried_s(cost_s)
         return self._damping.hold_down_s if self._damping.is_storm(logical_now_s) else 0.0
 
     def fits(self, parcel: Claim) -> bool:

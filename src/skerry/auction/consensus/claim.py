@@ -63,10 +63,6 @@ class Claim(NamedTuple):
         return is_halted(self.bid_key)
 
     @property
-    def is_withdrawn(self) -> bool:
-        return self.robot == NOBODY and self.round > 0
-
-    @property
     def bid_s(self) -> float:
         """The logical time at which the claimant will arrive; if it is halted, how long it would need."""
         return bid_s_of(self.bid_key)

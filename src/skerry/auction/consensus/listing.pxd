@@ -8,6 +8,7 @@ cdef double inf
 @cython.final
 cdef class Listing:
     cdef public list records, named_s, _claims, _in_order
+    cdef public set reopened
     cdef public long long epoch, count, unclaimed, _oldest_rank, _weakest_key
 
     cpdef on_change(self, int slot, bint relisted)

@@ -30,6 +30,8 @@ class Listing:
         """How many slots have a parcel, and how many of those have no claimant."""
         self.named_s: list[float] = []
         """When each slot last got a new parcel or a new claimant."""
+        self.reopened: set[int] = set()
+        """The slots whose parcel has had a claimant in this view, and has lost it."""
         # These are worked out when first asked for, and kept until they change.
         self._claims: list[Claim | None] = []
         self._in_order: list[Claim] | None = None
