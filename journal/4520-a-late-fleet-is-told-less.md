@@ -25,6 +25,7 @@ The turns halve every 3 s once the fleet is prompt. A backlog also waits up to 3
 **Reorders are earned.** Each loading earns two, and a station saves up to six. With three or fewer, it names only the first robot and those that have a place in the line. So ties go with loadings, and not with the backlog.
 
 **A withdrawn parcel is left to its station** for 2.5 s or more, which ties it anew with one record. Robots bid only after that, with back-offs eight times as long. So do those that would outbid a claim.
+A claim that lapses is treated alike, and is left for four times the lateness more, since its heartbeat may be on its way. That came last, for a storm of 200 bids a second on nine machines, and was tested only in a story.
 
 **A waiting bid causes a review only if its parcel is still open.** Before, a robot that had planned a bid made the review, whatever it had heard since.
 
@@ -45,7 +46,7 @@ On 300 healthy solid robots and six seeds, 0.89 of claims were kept with earned 
 - **A window that is clocked by a station's own records** was not built. One record in flight for each of 120 stations is still six times what arrives, so the window would never bind. And a fleet without waves has no acknowledgements.
 - **Leaving a withdrawal alone only while its station had lately been heard.** Far robots then bid first, near ones outbid them, and reviews trebled.
 - **Letting claims lapse by the clock in an overload,** in place of the new epoch, so that all views change at once. It left 13 breaches against 12. Most are of records that were written in the 4 s before the station knew.
-- **Keeping an award out of the station's view** while the fleet is late. The station must name its robot before the belt is ordered, and one call both asks and orders. An award is only told later, by twice the lateness.
+- **Keeping an award out of the station's view** while the fleet is late. The station must name its robot before the belt is ordered, and one call both asks and orders. An award is only told later, by twice the lateness, and not at all in an overload. Telling it after 2 s in any case made several times as many breaches.
 - **Turns on common ticks,** so that listings share a flood. That saved robots a sixth of their work in a flood, but no breach.
 
 ## What is left
