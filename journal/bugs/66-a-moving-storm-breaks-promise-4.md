@@ -39,6 +39,6 @@ With deep belts, a parcel is allocated later, as the table shows. The head of ea
 Holding listings back while frames are late did not help.
 
 ## Narrowed again
-Stations now [list nothing while the fleet is late](../4520-a-late-fleet-is-told-less.md), and take out what they had listed. The run of `tests/sim/test_scarce_processors.py` had 388 breaches of promise 4, and has 2 to 6.
+Stations now [list nothing while the fleet is late](../4520-a-late-fleet-is-told-less.md), and take out what they had listed. The run of `tests/sim/test_scarce_processors.py` had 388 breaches of promise 4, and now has 2 to 12 on each of four seeds.
 Those are awards: a station that gets a turn every two seconds names the robot at its dock for over 5 s, and tells nobody. Telling an award after 2 s made 20 breaches and more.
 That fleet is overloaded throughout, so it has no table to merge. A fleet that is prompt until its merge still has to learn up to 450 records.

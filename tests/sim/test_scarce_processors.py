@@ -50,9 +50,10 @@ def test_nodes_get_no_more_than_their_cores_and_one_seed_still_gives_one_history
 
 
 @pytest.mark.full
-@known_issue(64, "a client's reads of the whole flood starve the stations for 2 s", shows_in="2 seeds of 8")
+@known_issue(64, "a client's reads of the whole flood starve the stations for 2 s")
 def test_a_fleet_agrees_within_two_seconds_in_a_flood(expect_kept):
-    expect_kept(3, FLOOD, "hallbrook.map", seed=9301, cores=7, duration_s=20)
+    for seed, cores in (9301, 7), (9301, 4), (9302, 5), (9303, 4), (9304, 4), (9305, 5):
+        expect_kept(3, FLOOD, "hallbrook.map", seed=seed, cores=cores, duration_s=20)
 
 
 @pytest.mark.full
@@ -61,9 +62,11 @@ def test_a_fleet_that_starts_agrees_within_five_seconds(expect_kept):
 
 
 @pytest.mark.full
-@known_issue(66, "a starved station names a robot at its dock for over 5 s", shows_in="2 runs of 3")
+@known_issue(66, "a starved station names a robot at its dock for over 5 s")
 def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(expect_kept):
-    expect_kept(4, MOVING_STORM, "hallbrook-chargers.map", seed=9301, cores=1.6, from_s=MERGE_AT_S + MERGED_S)
+    from_s = MERGE_AT_S + MERGED_S
+    for seed in range(9301, 9307):
+        expect_kept(4, MOVING_STORM, "hallbrook-chargers.map", seed=seed, cores=1.6, from_s=from_s)
 
 
 @pytest.mark.full
