@@ -15,7 +15,7 @@ with a `queue` of 16, and 300 eject stations.
 | | the leases of bids ahead | three bits for each robot | forgotten after 9 s |
 | | an induct station's note of robots' charges | one for each robot | forgotten after 10 minutes |
 | | frames heard, against replay | what the air can carry in 1 s, twice [9,868 each] | forgotten, being stale by then |
-| | records on their way to [the root of the waves](3105-the-auction-in-full.md#waves) | 12 that wait for a neighbour, the last 32 that were passed on, 256 at the root, and a node's own for 0.7 s | they are flooded; the oldest is forgotten; the wave leaves early; they are flooded |
+| | records on their way to [the root of the waves](3105-the-auction-in-full.md#waves) | 256 that wait for a neighbour, the last 32 that were passed on, 256 at the root, and a node's own until two waves have missed them | they are flooded; the oldest is forgotten; the wave leaves early; they are flooded |
 | | [orders](../docs/fleet-control.md) | one for the fleet, and one for each robot and place of the plan | |
 | | status reports to relay | the last of 256 robots, each for 40 s | the oldest is forgotten |
 | all | a channel's peers | 16 at a robot; 256 at an eject station's dock, 1,024 at an induct station's; every station on the wire | one more challenge |

@@ -104,7 +104,7 @@ go in whatever frame is leaving. So does a *hello*, about twice a second, which 
 **Waking a process is most of what a node costs.** Every frame carries a *digest*, four bytes that stand for all its sender's records, and wakes a hearer only if that differs from the hearer's own.
 So a group that agrees sleeps through its beacons. When records follow each other closely, a node *naps* for 4 to 70 ms after it has passed them on (`naps.py`).
 If frames come late, processors or the air are short, and robots' naps grow to 150 ms. In the surge of a burst or a merge they are half as long.
-A node whose own alarms ring late for seconds is *strained* (`strain.py`). It sends, asks and reviews less often, the later they are.
+Robots tell each other how late they are. [Waves, steps and questions](4550-a-late-wave-is-no-flood.md) slow down by that, and [stations list less](4520-a-late-fleet-is-told-less.md).
 A step that brings only gossip runs none of the bidding rules. It reads frames in place, and keeps its state in [flat tables](../CONTRIBUTING.md#hot-modules).
 
 **Few nodes relay.** A node whose neighbours are all well served by other relays goes *quiet* (`neighbours.py`), but relays many new records if it hears them only from another quiet node. No node sends more than an equal share of what the air can carry.
@@ -128,7 +128,7 @@ In a fleet of up to 2,000, periods with a rush of floods don't count, so bursts 
 3. **Five times a second the root floods all that has come.** A node therefore wakes about as often on a site of any size. Nothing is hurried or repeated later. A node beside a weak link sends the wave's frame twice,
    and one whose wave is 40 ms late sends a beacon. If its digest shows that it has missed a wave, its neighbours send it those records at once.
 
-A parcel that is open to bids, and a robot's new bid, are still flooded at once. So is a record that no neighbour takes over, or that no wave has brought back within 0.7 s.
+A parcel that is open to bids, and a robot's new bid, are still flooded at once. So is a record that no neighbour takes over, or that the waves have twice failed to bring back.
 Agreement therefore never depends on a root, and two roots or none only cost steps. Waves add about 0.25 s to an allocation ([the journal](2580-waves.md) has the figures).
 
 #### Restarts, docks and keys

@@ -308,6 +308,16 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [4430](4430-one-call-of-the-fleet.md) One call of the fleet, when the rolls are lost.
 - [4450](4450-one-rule-for-a-blocked-chute.md) One rule for a chute that can't take parcels.
 
+**Limits, and the belt wait**
+- [4500](4500-stations-sleep-through-transfers.md) Stations sleep through transfers, and wait for late robots.
+- [4520](4520-a-late-fleet-is-told-less.md) A late fleet is told less.
+- [4550](4550-a-late-wave-is-no-flood.md) A late wave is no flood.
+- [4581](4581-less-to-do-for-a-station.md) Less to do for a station.
+- [4582](4582-a-late-ledger.md) What a late ledger costs.
+- [4610](4610-less-for-a-robot-to-do.md) Less for a robot to do.
+- [4640](4640-passing-a-stopped-robot.md) Passing a robot that has stopped in a belt's line.
+- [4710](4710-where-the-time-goes.md) Where the time goes in three-seasons.
+
 **The rules in full, which the manual only sums up**
 - [3101](3101-the-ledger-in-full.md) The ledger in full.
 - [3102](3102-every-bound.md) Every bound.

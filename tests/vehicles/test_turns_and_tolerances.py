@@ -212,6 +212,16 @@ def test_the_way_out_of_a_closed_aisle_leads_round_a_stopped_vehicle():
     assert wired.run(None, 400, lambda _: abs(wired.agv.at - (3 - 2j)) < 0.05)
 
 
+def test_and_to_another_mouth_if_that_one_stands_on_the_nearest_open_cell():
+    rows = [*ROWS[:2], "@@..@@@@", "........", "........"]
+    wired = Wired(Agv, floor := parse_floor(map_text(rows)), at=3 - 2j)
+    assert wired.reach(3 + 2 * floor.width)
+    wired.pilot.on_plan(parse_floor(map_text([*rows[:3], "@@@@@@@@", "@@@@@@@@"])))
+    wired.agv.at, wired.agv.theta = 3 - 4j, pi / 2
+    wired.agv.is_in_the_way = lambda at: abs(at - (3 - 2j)) < 0.85
+    assert wired.run(None, 400, lambda _: abs(wired.agv.at - (2 - 2j)) < 0.05)
+
+
 def test_a_vehicle_that_ignores_turns_is_not_led_out_of_a_closed_aisle():
     def pass_node(agv, node):
         before = agv.theta

@@ -93,8 +93,11 @@ class Chart:
         return state.map_id == self._map_id or state.map_id in map_ids
 
     def way_out(self, closed: Cell) -> Cell:
+        """The nearest open cell that is not to be avoided, or else the nearest of all."""
         open_cells = np.flatnonzero(self.floor.reachable)
-        return int(open_cells[self._routed_on.steps_from(closed)[open_cells].argmin()])
+        steps = self._routed_on.steps_from(closed)[open_cells]
+        is_avoided = np.isin(open_cells, [cells[0] for _, cells in self._avoided if cells])
+        return int(open_cells[np.where(is_avoided, UNREACHABLE - 1, steps).argmin()])
 
     def avoid(self, stretch: Sequence[Cell], now: float) -> None:
         """The vehicle has got nowhere along these cells. It doesn't say which of them is blocked."""
