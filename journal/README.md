@@ -316,6 +316,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [4582](4582-a-late-ledger.md) What a late ledger costs.
 - [4610](4610-less-for-a-robot-to-do.md) Less for a robot to do.
 - [4640](4640-passing-a-stopped-robot.md) Passing a robot that has stopped in a belt's line.
+- [4660](4660-joining-a-line.md) Getting robots into the belts' lines sooner.
 - [4710](4710-where-the-time-goes.md) Where the time goes in three-seasons.
 
 **The rules in full, which the manual only sums up**
