@@ -1,13 +1,13 @@
 """What a plan says to a node about traffic, on a site whose vehicles have scanners."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout.crossings import Crossings
 from skerry.model.node_names import Kind, NodeId, id_of
 from skerry.site_plan import SignedPlan
-from skerry.site_plan.rights import crossings_of, keepers_of
+from skerry.site_plan.rights import crossings_of, keepers_of, radios_of
 
 _PLAN_BYTES = 8
 
@@ -23,6 +23,8 @@ class Terms:
     robots: frozenset[NodeId]
     """All whose vehicles may be on the floor. A removed robot is one, until it is said to be switched off."""
     switched_off: frozenset[NodeId]
+    radios: Sequence[NodeId]  # the stations that have one
+    reach_m: float  # of those
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor) -> "Terms":
@@ -41,4 +43,5 @@ class Terms:
             cells_of,
             robots - off,
             off,
+            *radios_of(plan),
         )

@@ -32,6 +32,7 @@ class Purpose(Enum):
     CHARGE = auto()  # its bidder has chosen a charger
     STAND_CLEAR = auto()  # its vehicle can't lift
     PARK = auto()  # it is drained, and waits where it can hear that it is wanted again
+    COME_INTO_REACH = auto()  # it is to fetch, but would crawl all the way unless a station hears it first
     FETCH = auto()  # its bidder has chosen an induct station
     IDLE = auto()
 
@@ -64,6 +65,7 @@ class JobChooser:
         self._drop_reporter = drop_reporter
         self._parking = parking
         self._resume_wait = ResumeWait(context)
+        self._approached: NodeId | None = None  # it stays the same, even if lanes lead nearer to another
         self.due = inf
         """When to choose again, if nothing happens first."""
 
@@ -124,7 +126,13 @@ class JobChooser:
                 self._parking.on_asked(self._parking.station(floor, state.cell), now)
                 self.due = min(self.due, now + REPEAT_S)
             return self._at(Purpose.PARK, self._parking.station(floor, state.cell))
-        return Job(Purpose.IDLE) if wishes.goal is None else self._at(Purpose.FETCH, wishes.goal)
+        if wishes.goal is None:
+            return Job(Purpose.IDLE)
+        if state.crawls_until_near is None:
+            return self._at(Purpose.FETCH, wishes.goal)
+        if self._approached is None or not self._context.floor.has(self._approached):
+            self._approached = state.crawls_until_near
+        return self._at(Purpose.COME_INTO_REACH, self._approached)
 
     def _at(self, purpose: Purpose, station: NodeId) -> Job:
         return Job(purpose, self._context.floor.cell_of(station), station)

@@ -124,6 +124,8 @@ class PilotedVehicle(ChassisVehicle):
             self.due_at = min(self.due_at, due)
         if states and self._chassis.pilot.is_marked_off:  # it delivers what it has, and takes no more
             return [one if one.deck else replace(one, can_lift=False) for one in states]
+        if states and (station := self._chassis.pilot.crawls_until_near(states[-1].cell)) is not None:
+            return [replace(one, crawls_until_near=station) for one in states]
         return states
 
     def on_plan(self) -> None:

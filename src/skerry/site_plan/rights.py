@@ -21,9 +21,13 @@ _KEEPERS = 5  # three must store a roll, so it outlives two lost disks, as a led
 
 def crossings_of(plan: SitePlan, floor: Floor) -> Crossings:
     """As they are once the plan no longer crawls. `floor` is the plan's."""
+    return derive_crossings(floor, layout_of(floor, plan.settings.equipment), *radios_of(plan))
+
+
+def radios_of(plan: SitePlan) -> tuple[list[NodeId], float]:
+    """The stations that vehicles can hear, and from how many metres away."""
     radios = list(filter(plan.has_a_radio, plan.existing(Kind.INDUCT, Kind.EJECT)))
-    layout = layout_of(floor, plan.settings.equipment)
-    return derive_crossings(floor, layout, radios, plan.settings.radio.reach_m or OWNERS_REACH_M)
+    return radios, plan.settings.radio.reach_m or OWNERS_REACH_M
 
 
 def keepers_of(plan: SitePlan) -> tuple[NodeId, ...]:

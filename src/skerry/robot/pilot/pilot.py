@@ -10,6 +10,7 @@ from math import inf
 from skerry.floors.floor import Cell
 from skerry.grants.beacons import Beacons
 from skerry.grants.holder import Holder
+from skerry.model.node_names import NodeId
 from skerry.model.orders import Order, Progress
 from skerry.model.ports import NodeContext, VehicleRoute
 from skerry.robot.pilot.alarm import Alarm
@@ -33,6 +34,7 @@ _DARES_AFTER_S = 15.0, 30.0  # of waiting on tracks. It then leaves those that s
 _DARES_FOR_S = 8.0  # after that wait has ended
 _STAYS_S = 10.0  # a vehicle that has stood for so long stays
 _SIGHT_STEPS = 3  # along the route, beyond the base
+_LEAST_REACH_CELLS = 3  # no robot gets nearer to a station without joining its line
 
 
 class Pilot:
@@ -52,6 +54,7 @@ class Pilot:
         self._needs_since = self._free_since = inf  # that step
         self._dares_after_s, self._dares_until = inf, -inf
         self._is_free = False  # it waits for nothing but a grant
+        self._was_in_reach = False  # of a station's radio
 
     @property
     def due(self) -> float:
@@ -99,6 +102,16 @@ class Pilot:
     def stop_cell(self) -> Cell:
         """As in `VehicleState`."""
         return self._base.way[0 if self._standstills.is_held_up else self._base.steps]
+
+    def crawls_until_near(self, cell: Cell) -> NodeId | None:
+        """As in `VehicleState`. If no answer comes within a station's reach, distance is not the cause."""
+        if self._was_in_reach or self.is_confirmed or self.is_marked_off:
+            return None
+        floor, terms = self._context.floor, self._beacons.terms
+        stations = filter(floor.has, terms.radios)
+        away_m, nearest = min((floor.apart_m(cell, floor.cell_of(one)), one) for one in stations)
+        self._was_in_reach = away_m <= max(terms.reach_m, _LEAST_REACH_CELLS * floor.cell_m)
+        return None if self._was_in_reach else nearest
 
     def place(self, cell: Cell) -> None:
         """Call it first, with the cell of the vehicle's first report."""
