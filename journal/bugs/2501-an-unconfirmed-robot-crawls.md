@@ -9,6 +9,8 @@ On racetrack.toml a lone robot crawled for 87 s. Induct stations that can't conf
 
 A carrier's lease now allows for such a crawl ([bug 3301](3301-a-crawling-carrier-is-given-up.md)), so it seldom costs a parcel.
 
+**What is mended.** In the demo, robot-24 starts 18 m from a chute's radio, and crawled away from it towards a belt for up to 90 s. The demo kept promise 7 only if a link at the very edge of its range carried a question. Now a robot that is to fetch a parcel first drives to the nearest station that has a radio. It gives that up once it is within the station's reach, so a silent station costs one detour. In `tests/sim/test_starting_out_of_reach.py`, the first pickup came after 171 s, and now comes after about 80 s. A carrier keeps to its way, and the crawl up to the nearest station remains.
+
 **Test.** Seed 37400236 in `tests/pilot/test_open_scanner_seeds.py`.
 
 **What might fix it.** Robots could relay the question and its answer, which needs a route to a station, since the answer must be newer than the robot's start. That would help a large fleet, but not a lone robot.

@@ -48,6 +48,22 @@ def test_it_is_unavailable_while_it_waits_at_an_eject_station_that_is_down() -> 
     assert (site.delivered, site.bidders[0].availability.available) == (["p"], True)
 
 
+def test_so_is_it_a_moment_after_a_drop_whose_receipt_is_not_stored() -> None:
+    site = FakeSite()
+    take = FakeHardware.take
+
+    def take_and_crash(*arguments: Any) -> None:
+        take(*arguments)
+        raise PowerCut("kept", for_s=60)
+
+    with patch.object(FakeHardware, "take", take_and_crash):
+        site.submit("p")
+        site.run(30, until=lambda: site.nodes[0].job.purpose is Purpose.AWAIT_RECEIPT)
+    site.run(3 + 1.5)  # the rest of its lift, and that moment
+    assert site.nodes[0].job.purpose is Purpose.AWAIT_RECEIPT
+    assert not site.bidders[0].availability.available
+
+
 def test_its_own_pause_is_not_held_against_the_eject_station() -> None:
     site = FakeSite(late=[EJECT], give_up_s=math.inf)
     site.submit("p")

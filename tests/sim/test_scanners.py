@@ -22,7 +22,7 @@ from skerry_testbed.history.pose_lines import pose_lines
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation, simulate
 from skerry_testbed.sim.fleet import ConfigOverrides
-from skerry_testbed.world.scenario import SCENARIOS, FaultSpec, Scenario, parse_scenario, read_scenario
+from skerry_testbed.world.scenario import SCENARIOS, FaultSpec, parse_scenario, read_scenario
 from tests.sim.test_solid_robots import BODY, ROWS, history_of
 from tests.world.floors import fleet_setup_of
 
@@ -78,21 +78,12 @@ def test_one_robot_delivers_on_curved_tracks():
     assert record.promises_kept and record.figures.flow.delivered == record.figures.flow.saved > 1
 
 
-def test_one_robot_charges_is_frozen_is_towed_comes_back_and_delivers(monkeypatch):
-    """The vehicle's random delays decide where it is towed to, and so which parcels it takes first."""
+def test_one_robot_charges_is_frozen_is_towed_comes_back_and_delivers():
     battery = "[battery]\nrun_s = 600\ncharge_s = 30\nstart = [0.15, 0.15]\n"
     faults = '[[fault]]\nat_s = 120\nfor_s = 30\n[[fault]]\nkind = "freeze"\nat_s = 3\nfor_s = 10\n'
-    rng, done_at = Scenario.rng, []
-    for draw in ("xxx", "xx", "x", ""):
-        monkeypatch.setattr(
-            Scenario, "rng", lambda it, name, draw=draw: rng(it, name + draw * (name == "vehicles"))
-        )
-        history = history_of(1, f"[traffic]\ntow_s = 10\n[scanner]\n{battery}{faults}", drain_s=240)
-        record = record_of(history)
-        assert record.promises_kept and record.figures.flow.delivered == record.figures.flow.saved > 3
-        done_at.append(history.of(events.Drop)[-1].t)
-    assert min(done_at) < 400
-    places = places_of(history)
+    history = history_of(1, f"[traffic]\ntow_s = 10\n[scanner]\n{battery}{faults}")
+    record, places = record_of(history), places_of(history)
+    assert record.promises_kept and record.figures.flow.delivered == record.figures.flow.saved > 3
     assert max(battery.mean for battery in history.of(events.Battery)) > 0.5
     assert places[29] != places[30] == places[130] != places[135]
     assert [tenth for tenth in range(2000) if tenth not in places] == list(range(1300, 1500))

@@ -35,10 +35,9 @@ ROWS = [
 BODY = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n"
 
 
-def history_of(robots, tables, per_hour=120, drain_s=200):
+def history_of(robots, tables, per_hour=120):
     toml = (
-        f"duration_s = 200\ndrain_s = {drain_s}\nfleet.robots = {robots}\n"
-        f"{BODY}[[load]]\nper_hour = {per_hour}\n"
+        f"duration_s = 200\ndrain_s = 200\nfleet.robots = {robots}\n{BODY}[[load]]\nper_hour = {per_hour}\n"
     )
     simulation = Simulation(fleet_setup_of(ROWS, toml + tables), STRATEGY, MemoryWriter)
     simulation.run()
@@ -52,6 +51,13 @@ def test_one_robot_delivers_every_parcel_as_fast_as_a_ghost(sense_s):
     assert solid.promises_kept and solid.judgement.findings[6].status == "kept"
     assert flow.delivered == flow.saved > 3 and (flow.overlaps, flow.long_stands) == (0, 0)
     assert flow.mean_loaded_trip_s == pytest.approx(ghost.figures.flow.mean_loaded_trip_s, abs=0.5)
+
+
+def test_a_robot_keeps_its_claims_while_its_chute_stores_the_receipt():
+    history = history_of(1, "[traffic]\n[[burst]]\nat_s = 1\ntasks = 4\n")
+    withdrawn_s = [bid.t for bid in history.of(events.Bid) if bid.cost_s is None]
+    drops = history.of(events.Drop)
+    assert len(drops) > 4 and not [t for t in withdrawn_s for drop in drops if drop.t <= t < drop.t + 0.05]
 
 
 def test_one_robot_charges_is_towed_comes_back_and_delivers():

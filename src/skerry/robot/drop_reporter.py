@@ -17,6 +17,7 @@ from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 
 _STAYING_GAP_S = 0.25  # an eject station that has crashed once may not be back for long
+_BRIEF_STAY_S = 1.0  # an eject station that works has stored its receipt by then
 _LOADED_STAY_S = 13.0  # a chute's sensor may take 10 s to refute a drop
 _TRIP_PATIENCES = 5  # no robot is kept for ever by a ledger that never answers
 
@@ -33,7 +34,7 @@ class DropReporter:
         self._uncommitted_rejects: list[said.Rejected] = []
         self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
         self.trip: ReportTrip | None = None
-        self._stay_until = self._spoke_at = -inf
+        self._stay_until = self._brief_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
         self._lifting_at: NodeId | None = None  # it may be pushed clear before it tells of the lift's end
         self._stored = ""
@@ -62,6 +63,7 @@ class DropReporter:
             self._store.keep_drop(gone)
             stay_s = min(self._patience_s, _LOADED_STAY_S) if state.deck else self._patience_s
             self.staying_for, self._stay_until = gone, now + stay_s
+            self._brief_until = now + _BRIEF_STAY_S
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
             self._hearer = gone.eject
 
@@ -82,6 +84,10 @@ class DropReporter:
     @property
     def keeps_the_robot(self) -> bool:
         return self.staying_for is not None or (self.trip is not None and not self.trip.is_put_off)
+
+    def keeps_it_from_work(self, now: float) -> bool:
+        """Not in the first moments after a drop, or the robot would give up its claims at every chute."""
+        return self.keeps_the_robot and (now >= self._brief_until or self.trip is not None)
 
     def step(self, state: VehicleState, now: float) -> None:
         """Ends a stay or a trip that is over. Had the robot driven on at once, it could be lost too."""
