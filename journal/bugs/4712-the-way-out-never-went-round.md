@@ -13,4 +13,4 @@ A step at which the vehicle has stood for 10 s is cancelled, and the next way av
 `test_the_way_out_of_a_closed_aisle_leads_round_a_stopped_vehicle`, and the one after it.
 
 ## Cost
-None. A vehicle that is too near the other to turn still stands, since it doesn't back up there.
+Going round takes three turns in parts, so the tester's vehicle still stayed within 3 m of one spot for 77 s, which breaks promise 7. A vehicle that is too near the other to turn still stands, since it doesn't back up there.

@@ -222,6 +222,18 @@ def test_and_to_another_mouth_if_that_one_stands_on_the_nearest_open_cell():
     assert wired.run(None, 400, lambda _: abs(wired.agv.at - (2 - 2j)) < 0.05)
 
 
+def test_the_way_out_leads_through_no_aisle_that_was_closed_earlier():
+    rows = [*ROWS[:3], "@.@@@.@@", "........"]
+    wired = Wired(Agv, floor := parse_floor(map_text(rows)), at=5 - 3j)
+    assert wired.reach(5 + 3 * floor.width)
+    wired.pilot.on_plan(parse_floor(map_text([*rows[:3], "@@@@@.@@", rows[4]])))
+    wired.run(None, 5)
+    wired.pilot.on_plan(parse_floor(map_text([*rows[:3], "@@@@@.@@", "@@@@@@@@"])))
+    wired.agv.at, wired.agv.theta = 1 - 4j, 0.0
+    assert wired.run(None, 200, lambda _: wired.agv.at.imag > -3.05)
+    assert wired.agv.at.real == pytest.approx(5)
+
+
 def test_a_vehicle_that_ignores_turns_is_not_led_out_of_a_closed_aisle():
     def pass_node(agv, node):
         before = agv.theta

@@ -1,7 +1,7 @@
 """The floor in the vehicle's terms: which cell it is on, which way it is to take, and that way's nodes.
 
-A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So every aisle that
-has been open since this chart last routed it is kept on the disk.
+A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So the aisles that
+were open when it was last routed, or before the last change of the floor, are kept on the disk.
 """
 
 import cmath
@@ -60,12 +60,12 @@ class Chart:
         left since. One that `has_worked` for this robot is known to have the right origin."""
         if (at_m := state.at_m) is None or not self.has_the_map_of(state):
             return None
-        if self._added is not self.floor:  # with a scanner, the traffic pilot chooses all routes
-            self._added, self._routed_on = self.floor, _with_aisles(self.floor, _aisles_of(self._routed_on))
-        self._store_aisles()
         own = at_m - self._origin_m
         expected = ahead or ([] if lifted_at is None else [lifted_at])  # nodes may share a position
         cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, expected)
+        if self._added is not self.floor:
+            self._add_aisles(cell)
+        self._store_aisles()
         beside = (
             [] if cell is None else self.floor.ground.within(cell, 1.5 + _STOPS_SHORT_M / self.floor.cell_m)
         )
@@ -227,6 +227,13 @@ class Chart:
         on_its_map = (node for node in nodes if not state.map_id or node.map_id in ("", state.map_id))
         apart = [(abs(at_m_of(node) - own_m), node.cell) for node in on_its_map]
         return min(apart)[1] if apart and min(apart)[0] < within_m else None
+
+    def _add_aisles(self, cell: Cell | None) -> None:
+        """For a new floor. Aisles that were closed earlier count only if the vehicle is in one."""
+        before = self._added
+        was_open = cell is not None and cell < len(before.reachable) and before.reachable[cell]
+        aisles = _aisles_of(before if was_open else self._routed_on)
+        self._added, self._routed_on = self.floor, _with_aisles(self.floor, aisles)
 
     def _store_aisles(self) -> None:
         """If the disk is full, the next call tries again."""
