@@ -41,6 +41,15 @@ These are single runs. A *burst* is 150 parcels on 700 prompt robots, counted ov
 
 On 300 healthy solid robots and six seeds, 0.89 of claims were kept with earned reorders, and 0.87 with unlimited ones.
 
+## As real processes
+700 robots on four cores were held to one from second 25 to 65. These runs also had the changes to docks, gossip, stations and robots, so the gain is not this design's alone. Before, three runs of four stayed collapsed.
+
+| seed | breaches, all before second 70 | from second 95: parcels that came; loaded; refused | allocation p50; p99 |
+| --- | --- | --- | --- |
+| 11 | 25 | 66; 99; 0 | 0.33; 1.17 s |
+| 12 | 44 | 55; 93; 1 | 0.33; 1.03 s |
+| 13 | 46 | 56; 94; 1 | 0.39; 0.94 s |
+
 ## What failed, and wrong guesses
 - **Limits of 0.3, 0.7 and 1.5 s.** A saturated fleet runs well at a lateness of 1 s, with no disagreement over 1.4 s. With those limits it emptied and refilled its table every ten seconds, and allocation took 7 s in place of 0.8.
 - **A window that is clocked by a station's own records** was not built. One record in flight for each of 120 stations is still six times what arrives, so the window would never bind. And a fleet without waves has no acknowledgements.
@@ -50,4 +59,5 @@ On 300 healthy solid robots and six seeds, 0.89 of claims were kept with earned 
 - **Turns on common ticks,** so that listings share a flood. That saved robots a sixth of their work in a flood, but no breach.
 
 ## What is left
-Names that are in flight when a deep shortage begins still break promises 3 and 4, about one for each parcel that was listed then. Heartbeats still grow with the robots that hold a claim, until the fleet is overloaded.
+Names that are in flight when a deep shortage begins still break promises 3 and 4, about one for each parcel that was listed then. At full size, a shortage of 30 s left 113 and 178 breaches of promise 4, against 192 and 188 before, the last within 6 s of its end. More of them came late in the shortage, which we did not trace.
+Heartbeats still grow with the robots that hold a claim, until the fleet is overloaded.
