@@ -58,7 +58,9 @@ class Passing:
         if berth is None or berth not in bay.berths or not bay.is_off_the_road:
             driver.get_round()
             return
-        if step_into_the_line(driver, self._beyond):
+        # A robot that stands at the head may be the one of which the radio has told.
+        is_head_suspect = self._stopped is None and any(map(driver.has_seen, bay.line[:1]))
+        if not is_head_suspect and step_into_the_line(driver, self._beyond):
             return
         is_in_its_way = driver.here in bay.exits[bay.berths.index(berth)]
         self.waits = not (is_in_its_way or driver.is_past(driver.blocked_at + self._turn_s))
