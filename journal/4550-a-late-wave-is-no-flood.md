@@ -42,7 +42,7 @@ In a prompt fleet, 98% of the nodes had a name after 0.43 s at p90, and the last
 It now sends up to four, and a neighbour that hears the same old digest twice always pushes. Three seasons' latency went from 0.44, 0.62 and 0.85 s at p50, p90 and p99 to 0.38, 0.54 and 0.72 s. Steps stayed at 11.1 a second.
 
 ## Sixteen halls, and nodes that return
-**The cause in sixteen halls is inferred, and was not run.** [Sixteen halls](3160-sixteen-halls-again.md) are several ticks across, so rules 2 and 3 applied there. Any hiccup could add a root, and none went away. That fits a cost that rises in steps at a constant load, and agreement that gets later with it.
+**This guess did not hold: [with the new rules sixteen halls still get dearer](4710-where-the-time-goes.md#sixteen-halls-no-and-they-still-get-dearer).** [Sixteen halls](3160-sixteen-halls-again.md) are several ticks across, so rules 2 and 3 applied there. Any hiccup could add a root, and none went away. That fits a cost that rises in steps at a constant load, and agreement that gets later with it.
 `test_a_site_that_waves_take_over_a_second_to_cross_has_one_root` shows the lasting second root on a chain of 100 robots. Nothing is bounded in hops below 254, except reports, which need a station within 24.
 
 In a replay of season.toml in which an eighth of the nodes restarted at once, steps doubled for two seconds and were then as before. So a [return](3161-a-floor-machine.md) does not flood the air for long by itself.

@@ -63,8 +63,54 @@ These are `benchmarks/short_run.py scenarios/three-seasons.toml SEED 50 100 5`, 
 
 In each collapse, nodes read 17 to 19 million frames only to throw them away as stale, and a parcel had up to 45 claimants.
 
+## After the first designs
+8f779637 has [sleeping transfers](4500-stations-sleep-through-transfers.md), the first form of [listing by lateness](4520-a-late-fleet-is-told-less.md), and most of the savings of [stations](4581-less-to-do-for-a-station.md) and [robots](4610-less-for-a-robot-to-do.md). The second code adds the first form of [the new waves](4550-a-late-wave-is-no-flood.md) and of [the late ledger](4582-a-late-ledger.md).
+They ran alternately on one machine of 32 cores. A *shortage* is two busy loops throughout, and 18 more from about second 20 to 50, in a run of 120 s. Its cores and allocation are from second 80 on. No run refused a parcel.
+
+| run | code | cores that the host took | cores: all; robots; induct stations | allocation p50; p99 | breaches of promise 4, and their seconds | the slowest allocation is about 1 s again from second |
+| --- | --- | --- | --- | --- | --- | --- |
+| healthy, 472002 | 8f779637 | under 0.1 | 15.9; 10.3; 3.1 | 0.16; 0.79 s | none | 22 |
+| | with waves and ledger | under 0.1 | 15.7; 10.0; 3.1 | 0.03; 0.81 s | none | 22 |
+| shortage, 472001 | 8f779637 | 0.1 to 1.7 | 18.5; 11.8; 3.6 | 0.19; 0.92 s | 188, 30 to 49 | 78 |
+| | with waves and ledger | up to 0.2 | 16.5; 10.4; 3.4 | 0.03; 0.85 s | 178, 29 to 56 | 78 |
+| shortage, 472003 | 8f779637 | under 0.1 | 15.9; 10.0; 3.3 | 0.04; 0.83 s | 192, 29 to 50, and one of promise 3 | 65 |
+| | with waves and ledger | up to 0.14 | 15.4; 9.6; 3.2 | 0.03; 0.85 s | 113, 29 to 51 | 65 |
+
+**So the collapse had ended before gossip changed.** The new waves halved the frames that were read too late, and the longest disagreement. They left fewer breaches in all, but more after second 40.
+During a shortage the robots take only 5 to 8 cores, and send a third to a half of their usual frames. In every run the first 11 s have allocations of 9 to 10 s, and saves of 3 to 4 s.
+
 ## The questions for many machines
 Three-seasons fills one machine of 32 cores, which can't lose a part of its power. Sixteen halls need 175 GB. So only more machines can answer these, with the new gossip and auction.
 
 1. Does three-seasons keep promises 3 and 4, and allocate within 1.5 s at p99, when one of eight machines loses power and its 540 nodes return? It needs a floor machine and eight more, as in [3161](3161-a-floor-machine.md).
 2. Do sixteen halls do so, and do they still get dearer after three minutes? They took 116 cores, on 32 machines of 8 ([3160](3160-sixteen-halls-again.md)).
+
+### Sixteen halls: no, and they still get dearer
+This is one run, on seed 473002, with 32 machines of 8 cores and the code of about 026eaa0c. **The hosts were very busy:** they took about half of three machines' processors, and a tenth of the median one's.
+
+It took 108 cores. **Allocation p99 was 11.2 s, where it had been 5.9, and promises 3 and 4 broke 648 and 2,045 times, where they had broken 57 and 558 times.** One station also left two of its first requests unanswered, against promise 6, which we did not trace. No old code ran beside it, so we can't say how much of that is the hosts' doing. Stations that list less while news is late must lengthen the allocation on a bed that is always late.
+
+| from second | 20 | 60 | 100 | 120 | 140 | 160 | 180 | 220 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousand frames a second | 127 | 155 | 166 | 165 | 183 | 226 | 238 | 234 |
+| the emulators' cores | 11.9 | 14.5 | 14.8 | 14.4 | 15.8 | 18.1 | 19.1 | 19.3 |
+| the median lag of the machine that is slower than nine in ten, ms | 105 | 41 | 69 | 23 | 331 | off the scale | off the scale | off the scale |
+| direct bids a second | 54 | 101 | 49 | 41 | 42 | 111 | 200 | 126 |
+
+**The rise after three minutes comes as the emulators of the slowest machines fall behind for good.** Their lag rises before the bids do. Their robots are mixed with all others, so every node then repairs: 73 million of the 241 million records sent were repairs. A second root was not the cause, or not the only one. What makes the frames rise before that is not traced.
+The next things to try are compiled forwarding in the emulator, and a rule that a node asks nothing of a neighbour whose frames are all late.
+
+### A machine that loses power
+Machine 4 lost power at about second 450, and its 540 nodes were back at about 502. The hosts took 4 to 12% of the machines' processors.
+
+| code, seed | cores | allocation p99 | breaches of promises 3 and 4 | refusals |
+| --- | --- | --- | --- | --- |
+| fa3285f5, in [3161](3161-a-floor-machine.md) | 36.3 | 7.1 s | 326; 794 | 85 |
+| with the first waves and ledger, 473001 | 27.3 | 9.1 s | 42; 481 | 65 |
+| 6901e788, 473003 | 28.3 | 12.6 s | 247; 398 | 138 |
+
+In the second run the frames doubled as soon as the nodes were back. 18 s later the whole fleet began to bid, 200 times a second in place of 40, and only an eighth of those bids came from robots that had returned. We took that for claims that lapsed for late heartbeats, and left such claims to their stations.
+
+**The third run has no such storm:** it sent 46,000 frames a second after the return, in place of 90,000, and had a third of the reviews for bids. Until the loss, its allocation p99 was 1.2 to 2.5 s in each half minute after the first, and the list of breaches has only two from that time.
+**But the target is still missed.** After the loss the induct stations took 9, 11 and then 14 cores, in place of 6, as ledgers moved and moved back. Saves then took up to 22 s, and stations that are late list nothing. That is the next thing to trace.
+The run also broke promise 8 once, as in 3161, and promise 7 twice ([4715](bugs/4715-a-robot-circles-in-a-full-bay.md)).

@@ -14,3 +14,9 @@ The order's state already says whether the last word was "not moved", and the ru
 
 ## Cost
 If such a vehicle is called back, drops, and dies before any word of that arrives, its task ends `unconfirmed`.
+
+## What is left
+The tester of the last fixes showed two more ways, with real processes.
+
+- **A stray count during the dropout itself still gives `delivered`.** The vehicle has said nothing yet, so it looks like one whose robot died in a sound drop. The fix to try is to credit a count only after a `Begun`, or after the robot has had time to return.
+- **After a stray count the carrier is never called back,** since a parcel that has passed allows no lift. It stands in the berth for minutes. Calling the unloading off would be wrong if the robot had dropped the parcel and come back with an old disk, so its load sensor has to be asked too.
