@@ -34,7 +34,7 @@ from tests.known_issues import expect, known_issue
         (500510085, "hasty"),
         (260000105, "unconfirmed"),
         (800000129, "unconfirmed"),
-        pytest.param(860770145, "unconfirmed", marks=known_issue(1653, "the station is down in the pick")),
+        (860770145, "unconfirmed"),
         (2000002236, "hasty"),
         (2000002384, "unconfirmed"),
     ],

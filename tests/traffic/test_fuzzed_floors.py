@@ -12,14 +12,6 @@ def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
     assert run_trial(SOLID_SEEDS[43], STRATEGY).failures == []
 
 
-@pytest.mark.full
-@known_issue(702, "robots fill a ring of six cells, and wait there for over a minute")
-def test_a_station_whose_way_out_crosses_its_way_in_does_not_jam():
-    failures = run_trial(SOLID_SEEDS[230], STRATEGY).failures
-    assert {failure.clause for failure in failures} <= {"long stand"}
-    expect(not failures, failures[:1])
-
-
 def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
     assert run_trial(SOLID_SEEDS[193], STRATEGY).failures == []
 
@@ -32,10 +24,13 @@ def test_a_jam_in_narrow_passages_costs_only_time(seed):
 
 
 @pytest.mark.full
-@known_issue(702, "a crowd of slow vehicles at a merge of arrows turns a carrier away for 20 minutes")
-def test_a_jam_at_a_merge_of_arrows_costs_only_time():
-    """It is run on past its usual end, so a parcel that is stuck for good is a real failure."""
-    trial = run_trial(SOLID_SEEDS[800_342], STRATEGY, run_on=True)
-    assert {failure.clause for failure in trial.failures} <= {"long stand"}
-    assert trial.settled
-    expect(not trial.overran, "a task was still open at the usual end")
+@known_issue(702, "a crowd holds a robot for over a minute, and may turn a carrier away for 20")
+def test_robots_jam_neither_in_a_ring_of_six_cells_at_a_belt_nor_at_a_merge_of_arrows():
+    """The ring jams in few histories. The merge is run on past its usual end, so a parcel that is stuck for
+    good is a real failure."""
+    ring = run_trial(SOLID_SEEDS[230], STRATEGY)
+    merge = run_trial(SOLID_SEEDS[800_342], STRATEGY, run_on=True)
+    failures = [*ring.failures, *merge.failures]
+    assert {failure.clause for failure in failures} <= {"long stand"}
+    assert merge.settled
+    expect(not (failures or merge.overran), failures[:1] or "a task was still open at the usual end")
