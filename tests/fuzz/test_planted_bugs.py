@@ -146,7 +146,7 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
     a_second_token_after_a_restart: ({"twice"}, FIRST_SEED + 24),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
     a_lease_that_never_ends: ({"stale"}, 49),
-    answering_from_an_old_disk: ({"lost", "not final"}, 6),
+    answering_from_an_old_disk: ({"lost", "not final"}, 39),
     a_silent_drop_on_a_full_queue: ({"silent"}, 16),
     patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 19),
     turning_away_a_robot_that_could_wait: ({"hasty"}, 17),

@@ -1,7 +1,7 @@
 """Vehicles that turn beside each other, or beside one that has stopped anywhere."""
 
 from itertools import product
-from math import pi
+from math import pi, radians
 
 import pytest
 
@@ -64,6 +64,23 @@ def half_turn(fleet, number):
     fleet.bodies.hold(number, True, 0.0)
     vehicle.face(pi / 4)
     vehicle.writer.stands_anew(0.0)
+
+
+def test_a_vehicle_that_is_stuck_half_way_through_its_turn_goes_on_shuffling():
+    """Bug 4722. It has no cell behind it, and shuffles in vain until the other has moved by 4 cm."""
+    fleet = side_by_side(0.94, turn_s=0.5)
+    fleet.bodies.hold(1, True, 0.0)
+    for vehicle in fleet.bodies.vehicles:
+        vehicle.face(radians(39))
+        vehicle.writer.stands_anew(0.0)
+    fleet.follow(0, (goal := HERE + WIDTH,), 0.0)
+    run(fleet, 30)
+    assert fleet.bodies.stands_on(0, fleet.now) != goal
+    other = fleet.bodies.vehicles[1]
+    other.err_by(0.01, 0.0)
+    other.writer.stands_anew(fleet.now)
+    run(fleet, 30)
+    assert fleet.bodies.stands_on(0, fleet.now) == goal and not contacts_of(fleet)
 
 
 def test_a_vehicle_that_a_dead_ones_corner_keeps_from_turning_backs_up_by_a_cell():

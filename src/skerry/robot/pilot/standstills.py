@@ -5,7 +5,8 @@ which also takes its nose out of a lane that it was crossing. Its waits are draw
 vehicles don't mirror each other for ever.
 
 A vehicle that can't turn *shuffles*: it creeps a few centimetres ahead, and then back. That parts two which
-have turned a corner into each other's circle. If it still can't turn, it backs up by a cell.
+have turned a corner into each other's circle. If it still can't turn, it backs up by a cell. Half way
+through a turn it has no cell behind it, and goes on shuffling.
 
 On tracks, two that hear nothing of each other may back onto cells on which they still bar each other. So one
 that has to back up *again* goes on while it bars another track, further each time, and waits for longer.
@@ -234,6 +235,8 @@ class Standstills:
         if self._shuffles:
             self.cancel()
             self._shuffle, self._shuffles = self._shuffles[0], self._shuffles[1:]
+        elif self._cell_behind(cell, progress) is None:
+            self._shuffles = _SHUFFLES  # the other may have shuffled in step with it
         else:
             self._back_off(cell, progress)
 
