@@ -59,7 +59,9 @@ def test_vehicles_whose_data_sheet_states_its_low_speed_keep_promise_7(monkeypat
         fleet=replace(case.scenario.fleet, speed_m_s=(0.26, 0.26)),
         radio=RadioSpec(eject_radios=True),
     )
-    monkeypatch.setattr(trial, "draw_any_case", lambda _: dataclasses.replace(case, scenario=scenario))
-    failures = trial.run_trial(seed, STRATEGY).failures
-    assert {failure.clause for failure in failures} <= {"long stand"}
-    expect(not failures, failures)
+    for draw in range(6):  # only some histories show it, and any change of timing picks others
+        drawn = dataclasses.replace(case, scenario=replace(scenario, seed=seed + draw))
+        monkeypatch.setattr(trial, "draw_any_case", lambda _, drawn=drawn: drawn)
+        failures = trial.run_trial(seed, STRATEGY).failures
+        assert {failure.clause for failure in failures} <= {"long stand"}
+        expect(not failures, failures)

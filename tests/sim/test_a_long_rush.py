@@ -24,8 +24,10 @@ load = [{per_hour = 600}]
 def test_eight_robots_share_a_charger_that_could_feed_nine():
     """The story begins late in the rush, which has taken every battery down to between 4 and 6%."""
     starts = [(x, y) for y in (2, 8) for x in (2, 6, 10, 14)]
-    site = SimSite(fleet_setup_of(ROWS, RUSH, starts), charges=[0.04 + 0.0025 * n for n in range(8)])
-    site.run(1500, lambda: site.physics.flat)
-    charges = site.physics.charges(site.now)
-    assert max(charges) > 0.04, "the charger works"
-    expect(not site.physics.flat, f"after {site.now:.0f} s: {charges}")
+    for seed in (1, 2, 3, 4):  # not every history shows it
+        setup = fleet_setup_of(ROWS, f"seed = {seed}{RUSH}", starts)
+        site = SimSite(setup, charges=[0.04 + 0.0025 * n for n in range(8)])
+        site.run(1500, lambda site=site: site.physics.flat)
+        charges = site.physics.charges(site.now)
+        assert max(charges) > 0.04, "the charger works"
+        expect(not site.physics.flat, f"with seed {seed}, after {site.now:.0f} s: {charges}")
