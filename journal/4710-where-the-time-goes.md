@@ -111,6 +111,6 @@ Machine 4 lost power at about second 450, and its 540 nodes were back at about 5
 
 In the second run the frames doubled as soon as the nodes were back. 18 s later the whole fleet began to bid, 200 times a second in place of 40, and only an eighth of those bids came from robots that had returned. We took that for claims that lapsed for late heartbeats, and left such claims to their stations.
 
-**The third run has no such storm:** it sent 46,000 frames a second after the return, in place of 90,000, and had a third of the reviews for bids. Until the loss, its allocation p99 was 1.2 to 2.5 s in each half minute after the first, and the list of breaches has only two from that time.
+**The third run has no such storm:** it sent 46,000 frames a second after the return, in place of 90,000, and had a third of the reviews for bids. Until the loss, its allocation p99 was 1.2 to 2.5 s in each half minute after the first, and promise 4 broke only twice.
 **But the target is still missed.** After the loss the induct stations took 9, 11 and then 14 cores, in place of 6, as ledgers moved and moved back. Saves then took up to 22 s, and stations that are late list nothing. That is the next thing to trace.
 The run also broke promise 8 once, as in 3161, and promise 7 twice ([4715](bugs/4715-a-robot-circles-in-a-full-bay.md)).
