@@ -18,5 +18,5 @@ If such a vehicle is called back, drops, and dies before any word of that arrive
 ## What is left
 The tester of the last fixes showed two more ways, with real processes.
 
-- **A stray count during the dropout itself still gives `delivered`.** The vehicle has said nothing yet, so it looks like one whose robot died in a sound drop. The fix to try is to credit a count only after a `Begun`, or after the robot has had time to return.
-- **After a stray count the carrier is never called back,** since a parcel that has passed allows no lift. It stands in the berth for minutes. Calling the unloading off would be wrong if the robot had dropped the parcel and come back with an old disk, so its load sensor has to be asked too.
+- **A stray count during the dropout itself still gives `delivered`.** The vehicle has said nothing yet, so it looks like one whose robot died in a sound drop. So does one that is stopped in its drop and unheard for 3 s, or one whose robot was killed 40 s before. The fix to try is to credit a count only after a `Begun`, or after the robot has had time to return.
+- **After a stray count the carrier is never called back,** since a parcel that has passed allows no lift. Its task ends `unconfirmed`, and it still stood in the berth ten minutes later. Calling the unloading off would be wrong if the robot had dropped the parcel and come back with an old disk, so its load sensor has to be asked too.
