@@ -155,6 +155,19 @@ def test_only_failed_picks_of_several_parcels_put_a_robot_out_of_service(monkeyp
     assert [site.places[one] == "stand" for one in "PQR"] == [one in wedged for one in "PQR"]
 
 
+@pytest.mark.parametrize("handling_s", [3.0, 20.0])
+def test_a_pick_that_fails_at_once_is_repeated_though_its_station_sleeps(monkeypatch, handling_s):
+    """Bug 4716 showed with the longer lift."""
+    monkeypatch.setattr("tests.vehicles.virtual_agv.LIFT_S", 0.0)
+    site = site_with(monkeypatch, having(FailsSomePicks), "", belt_sees=True)
+    context = site.hardware[HOME].driver._end._context
+    monkeypatch.setattr(context, "handling_s", handling_s)
+    site.agv.gets = iter([False, True]).__next__
+    site.submit("P")
+    assert site.follow("P", for_s=90)[-1] == "delivered"
+    assert ("drop", "reject") not in site.agv.lifts
+
+
 @pytest.mark.parametrize("how", ["fails", "refuses"])
 def test_a_second_pick_that_is_given_up_leaves_the_first_parcel_deliverable(how):
     """Bug 4055."""

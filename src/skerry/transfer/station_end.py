@@ -46,6 +46,7 @@ from skerry.transfer.withdrawal import QUIET_S
 
 _REMIND_S = 0.25  # a vehicle that is late with its lift, or is silent, may long stay so
 _ENDED_WITHIN_S = 0.1  # of the end of a lift, if the vehicle is prompt
+_LONGEST_REST_S = HOLD_S + 1.0  # a robot whose pick has failed soon stops waiting for word of its parcel
 _END_A_REST = (Sight.PASSED, Sight.UNREAD)
 _WAIT_FOR_A_SENSOR = (OrderState.CONFIRMED, OrderState.MOVED)
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
@@ -502,7 +503,8 @@ class StationEnd:
                     order.stirred_at = self.now
 
     def _rest(self, order: _Order) -> None:
-        until = order.lifted_by + _ENDED_WITHIN_S + self._delays.repeat_s(0.0)
+        overdue_at = order.lifted_by + _ENDED_WITHIN_S + self._delays.repeat_s(0.0)
+        until = min(overdue_at, self.now + _LONGEST_REST_S)
         if until > order.due and not order.was_unread:
             order.rests_until = order.due = order.said_begun_at = order.stirred_at = until
 
