@@ -79,6 +79,41 @@ They ran alternately on one machine of 32 cores. A *shortage* is two busy loops 
 **So the collapse had ended before gossip changed.** The new waves halved the frames that were read too late, and the longest disagreement. They left fewer breaches in all, but more after second 40.
 During a shortage the robots take only 5 to 8 cores, and send a third to a half of their usual frames. In every run the first 11 s have allocations of 9 to 10 s, and saves of 3 to 4 s.
 
+## With all the designs
+1ff2ea25 has all but the last changes to lapsed claims and to robots at a drop. It ran alternately with a003daa3, on one machine of 32 cores.
+
+| run, seed | code | cores that the host took | cores: all; robots; induct stations | refused | allocation p99 | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| the shortage in a run of 190 s, from second 110; 474002 | a003daa3 | 1.8 to 5.2 | 25.4; 14.4; 7.5 | 436 of 1,568 | ∞ | 4,312, of five promises, up to the end |
+| | 1ff2ea25 | 1 to 6.8 | 19.2; 11.3; 4.7 | 0 | 1.87 s | 157 of promise 4, from second 29 to 51 |
+| whole; 474001 | a003daa3 | up to 0.1 | 20.5; 11.3; 5.7 | 0 | 1.01 s | none |
+| | 1ff2ea25 | **5 to 10.5, in seven minutes of fourteen** | 23.5; 13.0; 6.4 | 77 of 6,066 | 92 s | 130, 1,492, 1 and 193 of promises 3, 4, 7 and 8 |
+
+**The whole runs can't be compared, and the new code has no whole run on a quiet host here.** Its table is that of a fleet which lacks a third of its processors for minutes. Both cover the same 2,216 parcels, in seconds.
+
+| phase: p50; p90; p99 | the limit | a003daa3, quiet host | 1ff2ea25, busy host |
+| --- | --- | --- | --- |
+| saving | | 0.021; 0.031; 0.066 | 0.40; 5.8; 12.6 |
+| allocation | about 0.1 | 0.24; 0.58; 1.0 | 5.0; 62; 86 |
+| belt wait | 0; 0.1; 2.4 | 0.5; 12.4; 25 | 19; 74; 116 |
+| the loaded trip | 45; 75; 103 | 70; 127; 226 | 82; 157; 293 |
+| whole | 51; 81; 109 | 80; 137; 233 | 119; 196; 376 |
+
+| % of a process's time: computing / kernel / waiting for a core / on disk | a003daa3, quiet host | 1ff2ea25, busy host |
+| --- | --- | --- |
+| robots | 0.33 / 0.04 / 2.9 / 0 | 0.37 / 0.05 / 23 / 0.01 |
+| induct stations | 4.2 / 0.5 / 3.3 / 0 | 4.7 / 0.7 / 10 / 0.6 |
+| eject stations | 0.05 / 0.02 / 0.05 / 0 | 0.07 / 0.03 / 0.5 / 0.02 |
+
+On the quiet host, 13 of the 23 slowest waits were behind a stopped robot. On the busy one only two were: they had 15 lifts ahead of them, and their bays lifted every 8.3 s. Breaches all but ended in the one minute in which that host was quiet.
+
+real-burst.toml and skewed-burst.toml, on 16 cores each, had allocation p99s of 0.69 and 0.71 s and no breach. That is one seed of each.
+
+### What stands in the way
+- **A long shortage still breaks promises.** A record takes 30 hops to the root and 30 back, and each waits for a processor. Stations then stop listing, which keeps the fleet alive, but names that are in flight break promise 4. The breaches of promise 8 were not traced.
+- **Cold wake-ups.** A robot wakes 8 to 11 times a second, and an induct station 40 times, and both profiles are flat ([4610](4610-less-for-a-robot-to-do.md), [4581](4581-less-to-do-for-a-station.md)). So the designs saved about an eighth, and 12 cores would need fewer waves and fewer commits.
+- **The start.** Saves take 3 s and allocations 9 s in a fleet's first seconds.
+
 ## The questions for many machines
 Three-seasons fills one machine of 32 cores, which can't lose a part of its power. Sixteen halls need 175 GB. So only more machines can answer these, with the new gossip and auction.
 
